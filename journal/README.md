@@ -184,7 +184,7 @@ The code, its tests and its reviews are all the work of language models. An *ind
 | Entry | Subject |
 |---|---|
 | [carriers](carriers.md) | One way to store a segment twice, for one voter and for three. |
-| [one-protocol](one-protocol.md) | One bucket as a quorum of one: what it stores, what passes, what stands before the switch, and an earlier attempt. |
+| [one-protocol](one-protocol.md) | One bucket as a quorum of one: what it stores, what passes, why it was removed, and an earlier attempt. |
 | [one-voter-commands](one-voter-commands.md) | Promotion, the upgrade, `verify` and `repair` of a database with one voter. |
 | [values-by-reference](values-by-reference.md) | Leaving long values out of the tides. It needs a new kind of garbage collection. |
 

@@ -1641,6 +1641,11 @@ With one bucket's protocol, these tests inject what they did. None has had a sec
 | `one_voter::random_runs_that_lose_one_object…` | Seeds 5 and 11 of `quorum-takeovers` miss a deadline of the recovery. They passed while segments had twins. | **Open.** Each has a test that is expected to fail. Any other broken promise in them still fails. |
 | The oracle: a sole voter gets no mark | An operator may store one, as a move to three voters does. | Looser, for that command |
 
+## One voter is removed
+
+The scenario module `one_voter`, `backlog::so_it_is_with_one_voter`, three unit tests or assertions about a sole place, two models and three planted bugs are deleted with [the mode](one-protocol.md#why-it-was-removed) that they tested.
+The tests of the three sections above that had a branch for one voter are as they were before it. One of the commands' tests, `a_tide_with_a_seal_for_its_second_object_gets_a_copy`, stays.
+
 ## After flow control and carriers were merged
 
 This has had no second reader yet.

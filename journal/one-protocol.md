@@ -1,7 +1,32 @@
 # One protocol for one bucket and for a quorum
 
-**Stage 1 is built, and most of stage 2.** `TIDEMARK_ONE_VOTER=1` creates a database with one voter, and `SCENARIO_VOTERS=1` runs the scenarios of one bucket and of mirrors on one. One bucket is not switched over, and keeps its own protocol.
-[An earlier attempt](#the-first-attempt), which made one bucket a quorum of two prefixes, was given up.
+**The switch is given up, and one bucket keeps its own protocol.** A quorum of one voter was built, and [removed again](#why-it-was-removed). It is [a patch](../experiments/one-protocol/README.md) now, and this entry describes the code with that patch.
+[An earlier attempt](#the-first-attempt), which made one bucket a quorum of two prefixes, was given up too.
+
+## Why it was removed
+
+The rule was to switch only once every scenario of one bucket passes, and the benchmark is no worse. Neither held:
+
+- **582 of 663 scenarios passed,** on two seeds each. [Most failures](#what-stands-before-the-switch) were missed deadlines on a store that throttles, and few were traced.
+- **A reader sent [twice the requests for a tide](requests-for-a-tide.md#one-voter),** since it asks for the twin too.
+- **Its random runs failed in CI.** Seed 4 broke the promise `Bounded`, and that was not traced.
+
+Until the switch, it was a third protocol in everything that ships, and no user could choose it.
+
+| `experiments/count_code.py` | The last release, `4b6f65b7` | With one voter, `79223a66` | Without it |
+|---|--:|--:|--:|
+| Shipped lines | 110,132 | 118,214 | @L |
+| Timers | 473 | 492 | @T |
+| Adaptive rules | 42 | 48 | @R |
+
+The aim was 4,000 lines and 60 timers fewer than that release. The other growth since then is from other work.
+
+These parts stay, since the quorum of three gains from them:
+
+- Segments have [carriers](carriers.md), and the tides' twins are in four shards.
+- A lost tide is put back from its twin, and lost tides are made again from their cuts.
+- A manifest follows another only if a known term stays listed, and a publication that meets an older manifest checks the votes.
+- A replica that stands in for a compactor repeats a claim that has only completed another's swap.
 
 ## The problem
 
@@ -51,7 +76,7 @@ A check that passes at once, with no request, would have needed fewer of those c
 
 ### What passes
 
-[The model](../testing/models/one_voter.py) has 34,461 states, and each of its eight switches fails. It has one slot, so the order of tides is left to the other models.
+The model `one_voter.py` has 34,461 states, and each of its eight switches fails. It has one slot, so the order of tides is left to the other models.
 
 With one voter, the oracle counts an entry, a seal, a vote or a file only once both of its objects have been stored. So every run checks that nothing is reported or shown on one object.
 
@@ -64,7 +89,7 @@ With one voter, the oracle counts an entry, a seal, a vote or a file only once b
 
 That is 351 of 356, and no run lost a write or gave a wrong answer. The sets are small, since the machine was busy.
 The kinds `restore`, `mirrors`, `quorum` and `quorum-losses` are the same run as `loss` with one voter, and `moves` and `promotion` the same as `quorum-takeovers`. So no rollback has been tried.
-CI has [nine scenarios and 64 random runs](../testing/sim/tests/scenarios/one_voter.rs).
+CI has nine scenarios and 64 random runs.
 With three voters, and with one bucket, nothing has changed: 15 runs of five kinds have the same trace of every request before and after.
 
 ### What failed
@@ -119,7 +144,7 @@ The twins' keys are `copies/DB/twins/SHARD/tide-N-TERM`. Under `tides/`, every l
 | No votes: a takeover is one compare-and-swap of the manifest. | One write for each swap, so Google's limit costs nothing. | The register would have two protocols for good. Nothing could take over while the manifest's key refuses PUTs, and a crowd of replicas has no promise to take turns by. |
 | **The votes, with X5 as it is.** | The faults, alarms and repairs stay those of one bucket. | X5 cannot be deleted. A swap has seven round trips, and had five. |
 
-None of the first two was built. [X10](../docs/protocol/losses.md#with-one-voter) has the rules of the third. The scenarios found these gaps in it:
+None of the first two was built. X10 has the rules of the third. The scenarios found these gaps in it:
 
 | Failure | Cause | Fix |
 |---|---|---|
@@ -163,7 +188,7 @@ The oracle found no lost write and no wrong answer in any of them. Three of the 
 | Early tides | 1 | The slowest tenth shows just over the allowed 25 ms later than without a mirror. |
 | Others, in `waiting_writes`, `expiry`, `heavy_traffic` and `late_recovery` | 4 | In the first, a proposal is decided before the write that should overtake it arrives, and then wins their tie. The two overlap in time, so the test's premise seems to fail. The rest are not traced. |
 
-Two of CI's random runs with one voter also recover late, and [are expected to fail](../testing/sim/tests/scenarios/one_voter.rs). In one, each lost segment of a backlog holds the gatherer up for a second or two, until it seals the log as overdue. The other was not traced.
+Two of CI's random runs with one voter also recover late, and are expected to fail. In one, each lost segment of a backlog holds the gatherer up for a second or two, until it seals the log as overdue. The other was not traced.
 
 These differences are by design, and need a decision:
 

@@ -1,7 +1,9 @@
 # The commands with one voter
 
+**One voter [has been removed](one-protocol.md#why-it-was-removed).** This entry describes the patch that is left of it.
+
 [One protocol](one-protocol.md) needs every command to work on a database whose one bucket is a quorum of one, with the same flags and URLs.
-All of this is off until `TIDEMARK_ONE_VOTER=1`, which only [`has_one_voter`](../crates/bucket/src/init.rs) reads. `init`, `restore`, `check`, `upgrade` and a forced promotion ask it.
+All of this is off until `TIDEMARK_ONE_VOTER=1`, which only `has_one_voter` reads. `init`, `restore`, `check`, `upgrade` and a forced promotion ask it.
 
 ## The voter's name
 
@@ -13,7 +15,7 @@ All of this is off until `TIDEMARK_ONE_VOTER=1`, which only [`has_one_voter`](..
 ## Promotion
 
 Promotion as a move was not built. Its frozen manifest already is a two-phase commit, and with one voter it needs one more step: the votes are closed, and the terms are taken from them.
-A gatherer stores tides before its term is published, so the frozen manifest may lack the last term. [The model](../testing/models/leaving_home.py) has 728 states, and each of its six switches fails. It also covers the move from one voter to three.
+A gatherer stores tides before its term is published, so the frozen manifest may lack the last term. The model `leaving_home.py` has 728 states, and each of its six switches fails. It also covers the move from one voter to three.
 There is no move from three voters to one, as there is none to one bucket today. A forced promotion of the last place gives one voter.
 
 | Failure | Cause | Fix |
@@ -24,7 +26,7 @@ There is no move from three voters to one, as there is none to one bucket today.
 
 ## The upgrade
 
-[`one_bucket.rs`](../crates/admin/src/upgrade/one_bucket.rs) has its own reader of the old tides, so it needs nothing of the old protocol's code.
+`one_bucket.rs` has its own reader of the old tides, so it needs nothing of the old protocol's code.
 It swaps the manifest to the present format, seals the last term by the old rules, and swaps again to list the terms. New processes refuse the database between the two swaps.
 Sealing first would have saved one swap, but an old standby may begin a term without touching the manifest (X6d).
 

@@ -35,9 +35,9 @@ struct Flags {
     replicas: usize,
     #[arg(long, default_value_t = 2)]
     compactors: usize,
-    /// The buckets that vote. With none, there is one bucket and no quorum.
-    #[arg(long, default_value_t = 3)]
-    voters: usize,
+    /// Runs on one bucket, in place of a quorum.
+    #[arg(long)]
+    one_bucket: bool,
     /// The seconds for which the fault lasts, and for which the run goes on after it has ended.
     #[arg(long, default_value_t = 9)]
     away: u64,
@@ -175,8 +175,7 @@ fn main() {
     let regions = Region::ALL.repeat(flags.replicas).into_iter();
     let mut plan = Plan {
         replicas: regions.map(|it| ReplicaPlan::roomy(it, Hold::Hot)).collect(),
-        quorum: flags.voters > 0,
-        voters: flags.voters.max(1),
+        quorum: !flags.one_bucket,
         compactors: flags.compactors,
         latency: Latency::Cloud,
         has_tcp: true,

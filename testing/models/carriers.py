@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Every way to save a segment and to end its log before it, with one voter and with three.
+"""Every way to save a segment and to end its log before it, with one bucket and with three.
 
 A write is saved once a majority has its segment, and a majority has the next, which carries it
 (rules Q3 and X8). A sealer or a drain ends the log before that segment if a majority shows neither
@@ -59,8 +59,8 @@ def has_ended(places: tuple[Place, ...], rules: Rules) -> bool:
     )
 
 
-def find_lost_write(voters: int, rules: Rules) -> tuple[Place, ...] | None:
-    for places in product(product(Race, Race), repeat=voters):
+def find_lost_write(buckets: int, rules: Rules) -> tuple[Place, ...] | None:
+    for places in product(product(Race, Race), repeat=buckets):
         losses = sum(place.count(Race.LOST) for place in places)
         if losses <= rules.losses and is_saved(places, rules) and has_ended(places, rules):
             return places
@@ -69,12 +69,12 @@ def find_lost_write(voters: int, rules: Rules) -> tuple[Place, ...] | None:
 
 def main() -> int:
     surprises = 0
-    for voters, (name, rules) in product((1, 3), [("the design", Rules()), *SWITCHES.items()]):
-        loss = find_lost_write(voters, rules)
+    for buckets, (name, rules) in product((1, 3), [("the design", Rules()), *SWITCHES.items()]):
+        loss = find_lost_write(buckets, rules)
         is_expected = (loss is not None) == (name in SWITCHES)
         surprises += not is_expected
         outcome = "is safe" if loss is None else f"loses at {[[r.name for r in p] for p in loss]}"
-        print(f"{voters} voters: {name} {outcome}{'' if is_expected else '  UNEXPECTED'}")
+        print(f"{buckets} buckets: {name} {outcome}{'' if is_expected else '  UNEXPECTED'}")
     return 1 if surprises else 0
 
 

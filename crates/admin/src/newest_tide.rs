@@ -33,7 +33,7 @@ enum Source {
 /// The manifest. If no two places of a quorum can vouch for it, this is the newest that any has shown.
 pub(crate) async fn recent_manifest(places: &Places) -> Result<Arc<Manifest>> {
     let bucket = places.home();
-    match (bucket.manifest().await, places.several().and(bucket.known_manifest())) {
+    match (bucket.manifest().await, places.quorum().and(bucket.known_manifest())) {
         (Err(BucketError::Unreachable(_)), Some((known, _))) => Ok(known),
         (read, _) => Ok(read?.value),
     }
@@ -47,7 +47,7 @@ impl<'a> NewestTide<'a> {
 
     /// Some recent tide. In a quorum, it is the newest only after [`Self::confirm`].
     pub async fn begin(places: &'a Places) -> Result<Self> {
-        if places.has_home() {
+        if places.quorum().is_none() {
             let walk = Walk::to_end(&places.into(), &mut ()).await?;
             return Ok(Self { places, source: Source::Walk(walk) });
         }

@@ -53,7 +53,7 @@ pub async fn find(store: &Store) -> Result<Vec<KeptWrites>> {
     ends.append(later_ends);
     let gathered = |log| walk.decided().vector.is_retired(log).then(|| ends.of(log));
     // In a quorum's listing, a seal in one place hides a segment in another.
-    let may_be_segment = |size| !store.places().has_home() || !may_be_seal(size);
+    let may_be_segment = |size| store.quorum().is_some() || !may_be_seal(size);
     let listed = logs.into_iter().chain(copies).filter(|it| may_be_segment(it.size));
     let mut kept = Vec::new();
     for (log, slots) in Stranded::among(listed.map(|it| it.key), gathered) {

@@ -118,10 +118,7 @@ impl Walk {
         manifest: Arc<Manifest>,
         visitor: &mut impl Visitor,
     ) -> Result<Self> {
-        let mut walk = Self::at(manifest.clone(), BTreeSet::new());
-        if manifest.places.is_quorum() {
-            walk.chain = Chain::Listed(manifest);
-        }
+        let mut walk = Self::at(manifest, BTreeSet::new());
         walk.read_to_end(store, visitor).await?;
         Ok(walk)
     }

@@ -46,13 +46,6 @@ pub enum InitError {
     Bucket(#[from] Error),
 }
 
-/// Whether a database in one bucket runs the quorum's protocol, with that bucket as its only voter.
-// This leaves one protocol for all layouts. Off until one voter does all that one bucket does. Only
-// tests and benchmarks turn it on. See journal/one-protocol.md.
-pub fn has_one_voter() -> bool {
-    std::env::var_os("TIDEMARK_ONE_VOTER").is_some_and(|it| it == "1")
-}
-
 /// Tests that the store honours conditional writes, then creates an empty database.
 pub async fn init(bucket: &Bucket, settings: Settings) -> Result<(), InitError> {
     init_with_gateways(bucket, &[], settings).await
@@ -76,7 +69,7 @@ pub async fn init_with_gateways(
     prove_store(bucket, gateways).await?;
 
     let nonce = || Nonce(bucket.env().random());
-    let manifest = Manifest::new(nonce(), nonce(), settings).in_one_bucket();
+    let manifest = Manifest::new(nonce(), nonce(), settings);
     let bytes = manifest.encode();
     // "Already exists" may be caused by an earlier attempt of this same request.
     if bucket.create(ObjectKey::Manifest, bytes.clone()).await?

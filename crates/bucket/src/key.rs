@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_crdt::{LogId, Position, Seq, TideNo};
 
 /// S3 serves 5,500 reads a second from one prefix, and every replica reads every tide and its twin.
-pub const TIDE_PREFIX_SHARDS: u64 = 4;
+const TIDE_PREFIX_SHARDS: u64 = 4;
 
 /// A random id, used once: for a database, a gatherer's term, a join request or a file.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -36,7 +36,7 @@ impl SparePlaces {
 /// Keeps `tidemark_spare_places` up to date, until the task is dropped.
 pub(crate) fn report_spare_places(places: Places) -> Task<()> {
     let gauge = |mode| metrics::gauge!("tidemark_spare_places", "mode" => mode);
-    gauge(if places.several().is_some() { "quorum" } else { "home" }).set(0);
+    gauge(if places.quorum().is_some() { "quorum" } else { "home" }).set(0);
     places.env().clone().spawn(async move {
         let mut spare = SparePlaces::default();
         loop {

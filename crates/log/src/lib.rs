@@ -32,7 +32,6 @@ mod saved_mark;
 mod schedule;
 mod seal;
 mod seal_log;
-mod seal_repair;
 mod segment_reader;
 mod segment_writer;
 mod send_clock;
@@ -55,7 +54,8 @@ pub use self::evidence::{Witness, last_stored};
 pub use self::holes::{examine_busy_slot, examine_free_slot, restore_next_tide};
 pub use self::log_end::{LogEnd, NoSegment, Search, examine_log_end};
 pub use self::log_places::LogPlaces;
-pub use self::lost_tides::{check_last_tide, confirm_loss, last_acknowledged_after};
+pub use self::lost_tides::{confirm_loss, last_acknowledged_after};
+pub use self::old_seals::restore_old_seals;
 pub use self::overlap::{
     Carried, carried_by, or_carried, read_carried, read_segment, read_segment_in,
 };
@@ -66,7 +66,6 @@ pub use self::rollback::check_reachable;
 pub use self::saved_mark::{mark_saved, read_saved_mark, store_saved_mark};
 pub use self::seal::{is_exactly_seal, seal_term, seal_watched_term};
 pub use self::seal_log::seal_log_at;
-pub use self::seal_repair::restore_old_seals;
 pub use self::segment_reader::SegmentReader;
 pub use self::segment_writer::SegmentWriter;
 pub use self::send_clock::SendClock;

@@ -5,13 +5,12 @@
 
 use bytes::Bytes;
 use tidemark_bucket::format::{Seal, TideId};
-use tidemark_bucket::{Bucket, Nonce, Result};
+use tidemark_bucket::{Bucket, Error, Nonce, ObjectKey, Result};
 
-use super::seal_repair::restore_seal;
 use tidemark_places::read_intact;
 
 /// Stores each such seal or copy that is missing or damaged from the other, and raises an alarm.
-pub(super) async fn restore_seals_and_copies(bucket: &Bucket) -> Result<()> {
+pub async fn restore_old_seals(bucket: &Bucket) -> Result<()> {
     let Some((manifest, _)) = bucket.known_manifest() else { return Ok(()) };
     let header = &manifest.header;
     let successors = header.lineage.iter().skip(1).map(|end| end.term).chain([header.term]);
@@ -44,7 +43,21 @@ async fn restore_seals(bucket: &Bucket, mut slot: TideId, successor: Nonce) -> R
     }
     // Only now is it certain that no false seal is among them.
     for (key, bytes) in bad {
-        restore_seal(bucket, key, bytes).await?;
+        restore(bucket, key, bytes).await?;
     }
     Ok(())
+}
+
+async fn restore(bucket: &Bucket, key: ObjectKey, bytes: Bytes) -> Result<()> {
+    let old = bucket.get_versioned(key).await?;
+    // This fails if the bucket has been rolled back, perhaps to before the seal.
+    bucket.manifest().await?;
+    if old.as_ref().is_some_and(|old| old.value == bytes) {
+        return Ok(());
+    }
+    Error::corrupt(key, "this seal is lost or damaged, and is being put back").raise_alarm();
+    match old {
+        Some(old) => bucket.swap(key, bytes, &old.revision).await.map(drop),
+        None => bucket.create(key, bytes).await.map(drop),
+    }
 }

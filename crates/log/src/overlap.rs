@@ -52,7 +52,7 @@ pub async fn or_carried(
 
 /// As [`read_segment`], from whichever of `places` has it. Of several places, it reports only segments.
 pub async fn read_segment_in(places: &Places, position: Position) -> Result<Option<Slot<Segment>>> {
-    let Some(quorum) = places.several() else { return read_segment(places.home(), position).await };
+    let Some(quorum) = places.quorum() else { return read_segment(places.home(), position).await };
     let read = |at| quorum.read_slot::<Segment>(ObjectKey::Segment(at));
     let held = match read(position).await? {
         Verdict::Entry(_, segment, _) => Some(segment),

@@ -17,17 +17,15 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use futures::future::{OptionFuture, try_join_all};
+use futures::future::try_join_all;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
-use tidemark_bucket::format::{Manifest, Slot, Tide, TideHeader, TideId, may_be_seal};
-use tidemark_bucket::{
-    Bucket, Error, Nonce, ObjectKey, Prefix, Priority, Result, TIDE_PREFIX_SHARDS, read_confirmed,
-};
+use tidemark_bucket::format::{Slot, Tide, TideHeader, TideId, may_be_seal};
+use tidemark_bucket::{Bucket, Error, Nonce, ObjectKey, Prefix, Priority, Result, read_confirmed};
 use tidemark_crdt::{LogId, Position, VersionVector};
+use tidemark_places::{read_copy, read_intact};
 use tokio::time::{Instant, timeout_at};
 
 use super::evidence::later_slots;
-use tidemark_places::{read_copy, read_intact, second_keys};
 
 const LIST_TIMEOUT: Duration = Duration::from_secs(1);
 /// A store that throttles would need seconds for the probes, so it is asked to list this often.
@@ -69,7 +67,7 @@ pub async fn check_reachable(
     let check_slot = |tide| {
         let (previous, term) = (last.term_of(tide - 1)?, last.term_of(tide)?);
         let expected = TideId { term, tide };
-        let needs_probe = previous != term || !copies.contains(&second_keys(bucket, expected)[0]);
+        let needs_probe = previous != term || !copies.contains(&ObjectKey::TideCopy(tide, term));
         needs_probe.then(|| find_next(bucket, previous, expected).map_ok(move |it| (expected, it)))
     };
     let checks: Vec<_> = (snapshot.tide + 1..=last.tide).filter_map(check_slot).collect();
@@ -148,7 +146,7 @@ async fn are_segments_gone(
 
 /// The vector of the tide `id`, if its slot or its copy is intact.
 async fn read_vector(bucket: &Bucket, id: TideId) -> Result<Option<VersionVector>> {
-    for key in [id.key()].into_iter().chain(second_keys(bucket, id)) {
+    for key in [id.key(), id.copy_key()] {
         let held = read_intact(bucket, key, |bytes| Slot::<Tide>::decode(id.key(), bytes)).await?;
         if let Some((Slot::Filled(tide), _)) = held {
             return Ok(Some(tide.header.vector.clone()));
@@ -168,22 +166,18 @@ async fn list_copies(
     if slots <= MAX_UNLISTED_SLOTS {
         return None;
     }
-    let shards = if bucket.quorum_version().is_some() { TIDE_PREFIX_SHARDS } else { 1 };
-    let list_shard = |back| {
-        let folded = TideId { term: Nonce(u64::MAX), tide: snapshot.tide.saturating_sub(back) };
-        let limit = (slots + MAX_OTHER_COPIES) / shards as usize;
-        bucket.list_after(Prefix::Copies, second_keys(bucket, folded)[0], limit)
-    };
+    let (before, limit) =
+        (ObjectKey::TideCopy(snapshot.tide, Nonce(u64::MAX)), slots + MAX_OTHER_COPIES);
     for _ in 0..MAX_THROTTLED_LISTINGS {
         let deadline = Instant::now() + LIST_TIMEOUT;
-        let listed = timeout_at(deadline, try_join_all((0..shards).map(list_shard))).await;
+        let listed = timeout_at(deadline, bucket.list_after(Prefix::Copies, before, limit)).await;
         let listed = listed.ok().filter(|it| !it.as_ref().is_err_and(Error::is_throttled));
         if listed.is_none() && bucket.limits(Priority::Background) {
             continue;
         }
         // If this process was paused, the listing may be from before a rollback.
         let listed = listed?.ok().filter(|_| Instant::now() <= deadline)?;
-        let copies = listed.into_iter().flatten().filter(|copy| !may_be_seal(copy.size));
+        let copies = listed.into_iter().filter(|copy| !may_be_seal(copy.size));
         return Some(copies.map(|copy| copy.key).collect());
     }
     None
@@ -202,46 +196,8 @@ enum Next {
     Other,
 }
 
-/// Looks for the tide `expected`, as a reader would whose last tide is of the term `previous`.
-async fn find_next(bucket: &Bucket, previous: Nonce, expected: TideId) -> Result<Next> {
-    let manifest = bucket.known_manifest().filter(|it| it.0.places.is_quorum());
-    let Some((manifest, _)) = manifest else {
-        return find_next_by_seals(bucket, previous, expected).await;
-    };
-    if is_cut_off(&manifest, expected) {
-        return Ok(Next::Other);
-    }
-    let size = bucket.head(expected.key()).await?;
-    if size.is_some_and(|size| !may_be_seal(size)) {
-        return Ok(Next::Expected);
-    }
-    // The size alone does not tell a seal from a truncated tide.
-    let in_slot = async {
-        match OptionFuture::from(size.map(|_| read_slot(bucket, expected.key()))).await {
-            Some(Ok(Some(Slot::Filled(_)))) => Ok(Some(Next::Expected)),
-            Some(Err(Error::Corrupt { .. })) => Ok(Some(Next::Blocked)),
-            held => held.transpose().map(|_| None),
-        }
-    };
-    let is_attested = async {
-        Ok(manifest.terms.last_id() != expected.term
-            || later_slots(bucket, expected).await?.last_acknowledged().await? >= expected.tide)
-    };
-    Ok(match futures::try_join!(in_slot, read_copy(bucket, expected), is_attested)? {
-        (_, Some((Slot::Filled(_), _)), _) => Next::Expected,
-        (Some(next), ..) => next,
-        (None, _, true) => Next::Lost,
-        (None, _, false) => Next::Other,
-    })
-}
-
-/// Whether `manifest` has a takeover that ended the term of `id` before that tide.
-pub(super) fn is_cut_off(manifest: &Manifest, id: TideId) -> bool {
-    manifest.terms.holding(id.tide).is_some_and(|term| term.id != id.term)
-}
-
 /// Follows the seals from the slot of `term` that has the number of the tide `expected`.
-async fn find_next_by_seals(bucket: &Bucket, mut term: Nonce, expected: TideId) -> Result<Next> {
+async fn find_next(bucket: &Bucket, mut term: Nonce, expected: TideId) -> Result<Next> {
     let mut visited = BTreeSet::new();
     while term != expected.term {
         if !visited.insert(term) {

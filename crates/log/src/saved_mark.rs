@@ -23,7 +23,7 @@ pub async fn mark_saved(
     owner: Nonce,
     is_first: bool,
 ) -> Result<()> {
-    let Some(quorum) = places.several() else {
+    let Some(quorum) = places.quorum() else {
         let bucket = &places.home().periodic();
         return match is_first {
             true => store_saved_mark(bucket, last, owner).await,

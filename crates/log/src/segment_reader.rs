@@ -1,6 +1,6 @@
 //! What a gatherer does with a replica's log, wherever that is stored.
 //!
-//! Each segment is carried by the next (see `overlap`). With several voters, both are in two places.
+//! Each segment is carried by the next (see `overlap`). In a quorum, both are in two places.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -33,7 +33,7 @@ pub struct SegmentReader {
 impl SegmentReader {
     /// For the log that was given to `owner`.
     pub fn new(places: &Places, owner: Nonce) -> Self {
-        let quorum = places.several().map(|it| Arc::new(QuorumSegments::new(it.clone(), owner)));
+        let quorum = places.quorum().map(|it| Arc::new(QuorumSegments::new(it.clone(), owner)));
         Self { bucket: places.home().clone(), owner, quorum }
     }
 

@@ -53,7 +53,7 @@ impl SegmentWriter {
     /// Chooses where the next segments go, given the `last` tide: to the gatherer's place if it
     /// answers, and to the nearest others.
     pub fn choose_places(&mut self, last: &TideHeader) {
-        let Some(quorum) = self.places.several() else { return };
+        let Some(quorum) = self.places.quorum() else { return };
         let mut order = quorum.nearest(Kind::SegmentWrite);
         order.sort_by_key(|it| {
             (
@@ -71,9 +71,9 @@ impl SegmentWriter {
         &self.pacing_place
     }
 
-    /// In a quorum of several places, whether this process is beside the place of the gatherer of the `last` tide.
+    /// In a quorum, whether this process is beside the place of the gatherer of the `last` tide.
     pub fn is_beside_gatherer(&self, last: &TideHeader) -> Option<bool> {
-        Some(self.places.several()?.own().index() == last.placement.home)
+        Some(self.places.quorum()?.own().index() == last.placement.home)
     }
 
     /// What the next segment must have as [`Segment::next_places`].
@@ -99,7 +99,7 @@ impl SegmentWriter {
     /// Ends the log at its first free slot, `end`, once all its segments are stored.
     pub async fn seal(&self, end: Position) {
         let seal = async |key| {
-            let Some(quorum) = self.places.several() else {
+            let Some(quorum) = self.places.quorum() else {
                 put_slot(self.places.home(), key, Seal::BY_OWNER.encode(key)).await;
                 return;
             };
@@ -116,7 +116,7 @@ impl SegmentWriter {
     /// and has seen a tide that retires the log. `end` is the log's last segment according to the
     /// tides, if that is known.
     pub async fn delete_seals(&self, last_saved: Position, end: Option<Seq>) {
-        let Some(quorum) = self.places.several() else {
+        let Some(quorum) = self.places.quorum() else {
             return delete_seals(self.places.home(), last_saved, end).await;
         };
         if end.is_some_and(|end| end < last_saved.seq) {
@@ -133,7 +133,7 @@ impl SegmentWriter {
 
 /// Fills the slot `key`, at first in the places `first` if there are several.
 async fn store(places: Places, key: ObjectKey, bytes: Bytes, first: Subset) -> PutOutcome {
-    let Some(quorum) = places.several() else { return put_slot(places.home(), key, bytes).await };
+    let Some(quorum) = places.quorum() else { return put_slot(places.home(), key, bytes).await };
     match quorum.fill_slot(key, bytes, first, || ()).await {
         Filled::Stored => PutOutcome::Ours,
         Filled::Sealed(seal) => PutOutcome::Sealed(seal),

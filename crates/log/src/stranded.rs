@@ -212,7 +212,7 @@ async fn ask_each<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'sta
     kind: Kind,
     request: impl Fn(Bucket) -> F,
 ) -> Result<(Vec<T>, bool)> {
-    let Some(quorum) = places.several() else {
+    let Some(quorum) = places.quorum() else {
         return Ok((vec![request(places.home().clone()).await?], true));
     };
     let answers = quorum.ask_all(kind, |place| request(place.bucket().clone())).await?;

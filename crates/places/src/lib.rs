@@ -48,7 +48,7 @@ pub use self::mirror::Mirror;
 pub use self::places::Places;
 pub use self::quorum::{
     Answers, Filled, Kind, Moment, Place, Promise, Purpose, Quorum, Rest, Subset, Unfit, Upkeep,
-    Verdict, Votes, majority, stop_votes,
+    Verdict, Votes, majority,
 };
 pub use self::read::{ReadLimits, patience_for, until_late};
 pub use self::root::Root;

@@ -54,7 +54,7 @@ impl Places {
             Role::Compactor => self.mirrors().to_vec(),
             Role::Replica => Vec::from_iter(self.local_mirror()),
         };
-        while self.has_home() {
+        while self.quorum().is_none() {
             let reads = Vec::from_iter(asked.drain(..).map(|mirror| self.learn_from(mirror)));
             timeout(INTERVAL, join_all(reads)).await.ok();
             sleep(INTERVAL).await;
@@ -71,7 +71,7 @@ impl Places {
             let objection = Objection::Taken(mirror.info().clone());
             self.home().halt_if_fatal(&Error::Incompatible(objection.to_string()));
         }
-        let is_ours = found.database == known.database && !found.places.has_home();
+        let is_ours = found.database == known.database && found.places.is_quorum();
         is_ours.then(|| self.home().learn_manifest(&found.into()).ok())?
     }
 }

@@ -72,8 +72,7 @@ impl Places {
     ) -> Self {
         let (known, subscribers) = Default::default();
         let shared = Arc::new(Shared { connect: Arc::new(connect), known, subscribers });
-        let has_home = home.known_manifest().is_none_or(|(known, _)| known.places.has_home());
-        let true_home = has_home.then(|| home.clone());
+        let true_home = home.quorum_version().is_none().then(|| home.clone());
         let clients = Clients::new(shared.connect.clone(), true_home);
         let first = List::of_home(clients.register_with(home));
         let (unheard, may_be_silent) = (Arc::default(), MayBeSilent::NONE.into());
@@ -98,11 +97,8 @@ impl Places {
     /// The quorum that `manifest` lists, with new clients. If none of its places is in this process's
     /// region, the one at the index `nearest` counts as its own.
     pub fn in_quorum(self, manifest: &Manifest, nearest: usize) -> Result<Self> {
-        let home = manifest.places.has_home().then(|| self.first.home.clone());
-        let clients = Clients::new(self.shared.connect.clone(), home);
-        if !manifest.places.has_home() {
-            clients.connect_all(&manifest.places, |it| self.connect(it))?;
-        }
+        let clients = Clients::new(self.shared.connect.clone(), None);
+        clients.connect_all(&manifest.places, |it| self.connect(it))?;
         let own = self.index_of_region(&manifest.places).unwrap_or(nearest);
         let quorum = Quorum::open(&clients, manifest, own, &self.first.home)?;
         Ok(Self { first: List::with_shared_clocks(quorum), clients, ..self })
@@ -159,9 +155,9 @@ impl Places {
         let list = known.places.at(version)?;
         Some(self.fixed_at(match &list.home {
             _ if now.quorum.as_ref().is_some_and(|it| it.version() == list.version) => now.clone(),
-            _ if list.is_quorum() => List::of_quorum(self.quorum_of(list, now)),
-            home => {
-                let index = known.places.quorum.iter().position(|it| Some(it) == home.as_ref())?;
+            None => List::of_quorum(self.quorum_of(list, now)),
+            Some(home) => {
+                let index = known.places.quorum.iter().position(|it| it == home)?;
                 List::of_home(self.quorum_of(&known.places, now).places()[index].bucket().clone())
             }
         }))
@@ -201,19 +197,9 @@ impl Places {
         self.list().own_index()
     }
 
-    /// Whether one bucket decides alone, and any others are its mirrors.
-    pub fn has_home(&self) -> bool {
-        self.several().is_none()
-    }
-
     /// The quorum, if the places are one.
     pub fn quorum(&self) -> Option<&Quorum> {
         self.list().quorum.as_ref()
-    }
-
-    /// The quorum, if it has more than one voter.
-    pub fn several(&self) -> Option<&Quorum> {
-        self.quorum().filter(|it| it.can_miss() > 0)
     }
 
     /// The client of the home. In a quorum it is that of the process's [own](Quorum::own) place, which
@@ -288,11 +274,11 @@ impl Places {
     /// Stores a new snapshot file, so that a manifest may name it. It is copied to the mirrors
     /// afterwards, and nothing waits for that (rule M2 in `docs/protocol.md`).
     pub async fn put_file(&self, file: &File, bytes: Bytes) -> Result<()> {
-        let places = self.fixed();
-        if let Some(quorum) = places.several() {
+        let list = self.list();
+        if let Some(quorum) = &list.quorum {
             return quorum.put_file(file, bytes).await;
         }
-        places.home().put_file(file, bytes).await?;
+        list.home.put_file(file, bytes).await?;
         self.shared.subscribers.lock().retain(|subscriber| subscriber.send(file.clone()).is_ok());
         Ok(())
     }

@@ -67,8 +67,7 @@ impl SstStore for Places {
         decode: impl Fn(Bytes) -> Result<T> + Send + Sync,
     ) -> Result<T> {
         let (range, decode) = (&range, &decode);
-        let is_file = matches!(sst.key, ObjectKey::File(_));
-        if let Some(quorum) = if is_file { self.several() } else { self.quorum() } {
+        if let Some(quorum) = self.quorum() {
             let result = Box::pin(quorum.fetch_range(sst.key, range, decode)).await;
             // Until a move has ended, a place that leaves may have one of the only two copies.
             let leaving = result.is_err().then(|| self.leaving()).flatten();
@@ -94,7 +93,7 @@ impl Places {
     /// The readers of a throttled mirror keep to its limit, and add only their share of a fixed
     /// rate at the home. If they all moved there, they could throttle every region.
     pub fn read_limits(&self, key: Option<ObjectKey>) -> ReadLimits {
-        if let Some(quorum) = self.several() {
+        if let Some(quorum) = self.quorum() {
             return quorum.read_limits();
         }
         let of_mirror = |mirror: Arc<Mirror>| {

@@ -27,9 +27,9 @@ impl Places {
         self.restore_if_damaged(&mirror, &file).await
     }
 
-    /// Stores the file or twin `key` again if it is bad: from its twin, or from another place of a quorum.
+    /// Stores the file or twin `key` again if it is bad: at home, or in any place of a quorum.
     pub async fn restore_file(&self, key: ObjectKey) -> Result<()> {
-        match (self.several(), self.named_file(key)) {
+        match (self.quorum(), self.named_file(key)) {
             (Some(quorum), Some(file)) => quorum.restore_file(&file).await,
             (Some(_), None) => Ok(()),
             (None, _) => self.restore_at_home(key).await,

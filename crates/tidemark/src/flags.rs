@@ -81,7 +81,7 @@ impl BucketFlag {
         };
         let (found, objections) = find_with_objections(&self.addresses()?, silent, connect).await?;
         let places = found.places(found.bucket.clone().into())?;
-        for place in found.unheard.iter().filter(|_| places.has_home()) {
+        for place in found.unheard.iter().filter(|_| places.quorum().is_none()) {
             note!(
                 "warning: the mirror {place} has not answered. If it was promoted, this is the old database"
             );

@@ -1,6 +1,5 @@
 """A breadth-first search of every state, and the slots that two of the small models share."""
 
-import sys
 from collections import deque
 from collections.abc import Callable, Hashable, Iterator
 from dataclasses import dataclass
@@ -60,20 +59,6 @@ def search(
             return Outcome(True, why, trace())
         count += 1
     return Outcome(False, f"{count} states")
-
-
-def report(switches: dict[str, str], check: Callable[[str], Outcome]) -> int:
-    """Checks the design and each switch, or those on the command line. Counts the surprises."""
-    surprises = 0
-    for switch in sys.argv[1:] or ["design", *switches]:
-        outcome = check(switch)
-        is_surprise = outcome.is_broken != (switch in switches)
-        surprises += is_surprise
-        verdict = ("FAILS" if outcome.is_broken else "passes") + ", UNEXPECTED" * is_surprise
-        print(f"{switch}: {verdict}: {outcome.text}", flush=True)
-        if sys.argv[1:] and outcome.trace:
-            print(f"    {outcome.trace}")
-    return surprises
 
 
 def replaced(items: tuple[Item, ...], index: int, item: Item) -> tuple[Item, ...]:

@@ -33,10 +33,6 @@ struct Flags {
     /// Makes three buckets a quorum.
     #[arg(long, conflicts_with = "places")]
     quorum: bool,
-    /// Makes so many buckets a quorum. With 1, a kind that is about several places or needs `repair`
-    /// loses single objects instead.
-    #[arg(long, value_parser = ["1", "3"], conflicts_with_all = ["places", "quorum"])]
-    voters: Option<String>,
     /// The seeds to run: one, or A..B for those from A up to but not including B.
     #[arg(long, default_value = "0..1000", value_parser = parse_seeds)]
     seeds: Range<u64>,
@@ -52,12 +48,6 @@ struct Flags {
     /// Stops after this many seeds have failed.
     #[arg(long, default_value_t = 10)]
     failures: u64,
-}
-
-impl Flags {
-    fn voters(&self) -> Option<&str> {
-        self.voters.as_deref().or(self.quorum.then_some("3"))
-    }
 }
 
 fn parse_seeds(text: &str) -> Result<Range<u64>, std::num::ParseIntError> {
@@ -85,10 +75,8 @@ impl Totals {
             self.failures += 1;
             let kind = flags.kind.to_possible_value().expect("it came from the command line");
             let (kind, seed) = (kind.get_name(), report.seed);
-            let places = match flags.voters() {
-                Some(voters) => format!("--voters {voters}"),
-                None => format!("--places {}", flags.places),
-            };
+            let places =
+                if flags.quorum { "--quorum".into() } else { format!("--places {}", flags.places) };
             let replay = format!("--kind {kind} {places} --seeds {seed} --trace");
             println!("{report}\n  to replay it: tidemark-sim {replay}");
         }
@@ -112,10 +100,9 @@ fn main() -> ExitCode {
     for_each_in_parallel(flags.seeds.clone(), threads.map_or(1, NonZero::get), |seed| {
         SEED.set(seed);
         let level = flags.trace.unwrap_or(Level::ERROR);
-        let report = match flags.voters() {
-            Some("1") => flags.kind.run_on_one_voter(seed, level),
-            Some(_) => flags.kind.run_on_quorum(seed, level),
-            None => flags.kind.run_on(flags.places == "3", seed, level),
+        let report = match flags.quorum {
+            true => flags.kind.run_on_quorum(seed, level),
+            false => flags.kind.run_on(flags.places == "3", seed, level),
         };
         totals.lock().add(&report, &flags)
     });

@@ -51,11 +51,8 @@ pub struct Plan {
     /// Whether the database is created with mirrors in London and Sydney. Every second compactor
     /// is then in London.
     pub mirrors: bool,
-    /// Whether the buckets are a quorum instead.
+    /// Whether the three buckets are a quorum instead. Every second compactor is then in London too.
     pub quorum: bool,
-    /// The places of that quorum: one, in US-East, or three. With three, every second compactor is in
-    /// London too.
-    pub voters: usize,
     /// Whether the home may move, so that a process has to look for it when it starts.
     pub promotes: bool,
     /// The least time between a replica's segments, if not the default.
@@ -98,7 +95,6 @@ impl Default for Plan {
             compactors: 2,
             mirrors: false,
             quorum: false,
-            voters: Region::ALL.len(),
             promotes: false,
             push_gap: None,
             tide_gap: None,
@@ -118,29 +114,6 @@ impl Default for Plan {
 }
 
 impl Plan {
-    /// The regions whose buckets vote, if the database is a quorum.
-    pub fn voting_regions(&self) -> &'static [Region] {
-        &Region::ALL[..self.voters]
-    }
-
-    /// Whether the database is one voter, with or without mirrors.
-    pub fn has_one_voter(&self) -> bool {
-        self.quorum && self.voters == 1
-    }
-
-    /// Whether the database is a quorum of three places.
-    pub fn has_three_voters(&self) -> bool {
-        self.quorum && self.voters > 1
-    }
-
-    /// This plan, with one voter in place of one bucket if the variable `SCENARIO_VOTERS` is 1.
-    // It shows what one voter still lacks. Off until every scenario passes with it. See
-    // journal/one-protocol.md.
-    pub(crate) fn switched(self) -> Self {
-        let is_on = std::env::var("SCENARIO_VOTERS").is_ok_and(|it| it == "1");
-        if is_on && !self.quorum { Self { quorum: true, voters: 1, ..self } } else { self }
-    }
-
     /// A small cluster, with times short enough for everything to happen within a few seconds.
     pub fn any(rng: &SimRng) -> Self {
         let millis = |choices: &[u64]| Duration::from_millis(rng.pick(choices));

@@ -58,7 +58,6 @@ pub fn simulate(
     trace::begin(
         std::env::var("SCENARIO_TRACE").ok().and_then(|it| it.parse().ok()).unwrap_or(level),
     );
-    let plan = plan.switched();
     tracing::info!("{plan:?}");
 
     let rng = SimRng::new(seed).fork();

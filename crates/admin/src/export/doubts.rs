@@ -9,7 +9,6 @@
 
 use std::time::Duration;
 
-use futures::future::try_join_all;
 use tidemark_bucket::format::{Segment, TideId};
 use tidemark_bucket::{Error as BucketError, ObjectKey};
 use tidemark_crdt::{Position, VersionVector};
@@ -132,13 +131,6 @@ async fn store_in_second_place(
         Ok::<_, BucketError>(Vec::from_iter(objects.filter(|it| it.holding != Holding::Damage)))
     };
     let mut objects = held(key).await?;
-    if let [slot, twin] = Vec::from_iter(store.counted_keys(quorum, key))[..] {
-        let entry =
-            objects.into_iter().chain(held(twin).await?).find(|it| it.holding == Holding::Entry);
-        let Some(bytes) = entry.map(|it| it.stored.value) else { return Ok(false) };
-        let puts = [slot, twin].map(|key| store.home().create_or_get(key, &bytes));
-        return Ok(try_join_all(puts).await?.iter().all(|held| *held == bytes));
-    }
     // One twin may be all that is left, and it stands for its slot.
     if let Some(twin) = key.twin().filter(|_| objects.is_empty()) {
         objects = held(twin).await?;

@@ -37,10 +37,6 @@ impl LaterObjects {
         // In this order, the copy of each slot that a listed tide attests is listed too.
         let mut unread = store.list(Prefix::Tides).await?;
         unread.extend(store.list(Prefix::Copies).await?);
-        // A read of a slot falls back to its twin.
-        unread.iter_mut().for_each(|it| it.key = it.key.original());
-        unread.sort_by_key(|it| it.key);
-        unread.dedup_by_key(|it| it.key);
         let (mut copied_slots, mut generation) = (BTreeSet::new(), 0);
         for object in &unread {
             match object.key {
@@ -82,7 +78,6 @@ impl LaterObjects {
     /// What is wrong with `manifest`, if an older one has been put over the newest.
     pub fn check(&self, manifest: &Manifest) -> Option<Problem> {
         let why = "it is older than its newest copy";
-        (manifest.copy_number() < self.generation)
-            .then(|| Problem::corrupt(ObjectKey::Manifest, why))
+        (manifest.generation < self.generation).then(|| Problem::corrupt(ObjectKey::Manifest, why))
     }
 }

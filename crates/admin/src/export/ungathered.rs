@@ -152,9 +152,7 @@ impl Listing {
             }
             let weak = store.weak_objects();
             let weak = weak.difference(&made_to_count).filter_map(|key| match *key {
-                ObjectKey::Segment(at) if slots.contains_key(&at) && !store.places().has_home() => {
-                    Some(at)
-                }
+                ObjectKey::Segment(at) if slots.contains_key(&at) => Some(at),
                 _ => None,
             });
             let ends =

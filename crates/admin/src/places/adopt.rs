@@ -79,7 +79,7 @@ async fn newest_of(places: &Places, list: &[PlaceInfo]) -> Result<Manifest> {
             {
                 return Err(unfit(place, "it is a place of another quorum, and no copy"));
             }
-            Ok(Root::Home(it)) if !it.places.has_home() => found.push(*it),
+            Ok(Root::Home(it)) if it.places.is_quorum() => found.push(*it),
             Ok(Root::Missing) => {}
             Ok(_) => return Err(unfit(place, "it holds no copy of a quorum's place")),
             Err(error) => return Err(unfit(place, error)),

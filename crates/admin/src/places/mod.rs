@@ -53,7 +53,7 @@ pub async fn set(
         it.places.iter().count() == wanted.len() && it.places.iter().all(|it| wanted.contains(it))
     };
     let old = read_before_change(places, is_as_wanted).await?;
-    if !old.places.has_home() {
+    if old.places.is_quorum() {
         return moves::replace(places, old.places.clone(), wanted, progress).await;
     }
     progress.begin("testing", None);
@@ -88,7 +88,7 @@ pub async fn set(
 pub(crate) async fn fill_all(places: &Places, progress: &dyn Progress) -> Result<()> {
     let manifest = places.home().manifest().await?.value;
     let list = &manifest.places;
-    if !list.has_home() {
+    if list.is_quorum() {
         moves::copy_files(places, &manifest, list, &list.quorum, progress).await
     } else if list.mirrors.is_empty() {
         Ok(())

@@ -2,18 +2,15 @@
 
 use std::sync::Arc;
 
-use tidemark_bucket::format::{Ballot, Manifest, TideHeader, invariants};
+use tidemark_bucket::format::{Manifest, TideHeader, invariants};
 use tidemark_bucket::{Error as BucketError, ObjectKey, Prefix};
 use tidemark_places::{Baseline, Objection};
 
 use super::rows::rows_apart_from;
-use super::terms::follow_any_history;
 use super::{Finding, Outcome, Remedy, announce};
 use crate::Store;
 use crate::store::Held;
-use crate::verify::{
-    Content, History, Problem, Remains, check_manifest_copy, last_vote_key, read_both_votes,
-};
+use crate::verify::{Content, History, Problem, Remains, check_manifest_copy};
 use crate::{Progress, Result};
 
 /// Added to the generation and the epoch of the copy, because later ones may have been published
@@ -39,7 +36,7 @@ pub(super) async fn restore_lost(store: &Store, act: bool) -> Result<(Outcome, O
     if old.as_ref().is_some_and(|old| Manifest::decode_valid(&old.value).is_ok()) {
         return Ok(((Remedy::AlreadyRepaired, false), None));
     }
-    let Some(copy) = newest_remains(store).await? else {
+    let Some(copy) = newest_copy(store).await? else {
         return unrepairable(NO_COPY);
     };
     // With no manifest, nothing has said yet which other places there are. Lost tides are repaired next.
@@ -77,10 +74,10 @@ pub(super) async fn restore_later(
     let Some((copy, newest)) = later_copy(store, history).await? else { return Ok(None) };
     let old = store.get_versioned(ObjectKey::Manifest).await?.ok_or(BucketError::NoDatabase)?;
     let present = Manifest::decode(&old.value)?;
-    if copy.copy_number() <= present.copy_number() && !is_overtaken(history, copy, &present) {
+    if copy.generation <= present.generation && !is_overtaken(history, copy, &present) {
         return Ok(None);
     }
-    let is_newest = copy.copy_number() == newest;
+    let is_newest = copy.generation == newest;
     let remedy = match copy.header.diverges_from(&history.walk.head) {
         true => {
             let rows = rows_apart_from(store, history, &copy.header).await?;
@@ -98,11 +95,9 @@ pub(super) async fn restore_later(
             announce(store, progress, &finding).await?;
         }
         // Each new epoch has taken a generation, so the epoch has risen by no more than this.
-        let epoch = present.epoch.max(copy.epoch + (newest - copy.copy_number()));
+        let epoch = present.epoch.max(copy.epoch + (newest - copy.generation));
         let generation = present.generation.max(newest);
-        let mut new = successor_of(&Manifest { generation, epoch, ..copy.clone() });
-        new.terms.takeovers = new.terms.takeovers.max(present.terms.takeovers);
-        follow_any_history(&mut new);
+        let new = successor_of(&Manifest { generation, epoch, ..copy.clone() });
         finding.applied = publish(store, Some(old), &new).await?;
     }
     Ok(Some(finding))
@@ -131,7 +126,7 @@ async fn later_copy<'a>(
         let &ObjectKey::ManifestCopy(generation) = key else { continue };
         let is_first =
             matches!(content, Content::Manifest(it) if is_overtaken(history, it, &walk.manifest));
-        if generation <= walk.manifest.copy_number() && !is_first {
+        if generation <= walk.manifest.generation && !is_first {
             continue;
         }
         newest = newest.max(generation);
@@ -160,24 +155,9 @@ fn is_overtaken(history: &History, copy: &Manifest, present: &Manifest) -> bool 
 
 async fn publish(store: &Store, old: Option<Held>, new: &Manifest) -> Result<bool> {
     invariants::check_manifest(new)?;
-    let (mut new, home) = (new.clone(), &store.home().for_database(new.database));
-    if new.places.is_quorum() && new.places.has_home() {
-        let vote = read_both_votes(home, ObjectKey::Vote(new.places.version)).await?;
-        if vote.promised == Ballot::LAST {
-            // A promotion has closed these votes, and its final manifest is lost before the commit.
-            new.places.version += 1;
-        } else {
-            let (new, places) = (Arc::new(new.clone()), store.assuming(&new)?);
-            let seen = vote.accepted.map(|(_, manifest)| manifest);
-            let if_unchanged = |found: Option<&_>| (found == seen.as_ref()).then(|| new.clone());
-            if !places.quorum().expect("it has a voter").recover(&new, if_unchanged).await? {
-                return Ok(false);
-            }
-        }
-    }
-    let published = Store::from(home).replace(ObjectKey::Manifest, old, new.encode()).await?;
+    let published = store.replace(ObjectKey::Manifest, old, new.encode()).await?;
     if published {
-        home.store_manifest_copy(&new).await?;
+        store.home().store_manifest_copy(new).await?;
     }
     Ok(published)
 }
@@ -185,14 +165,6 @@ async fn publish(store: &Store, old: Option<Held>, new: &Manifest) -> Result<boo
 pub(super) fn successor_of(copy: &Manifest) -> Manifest {
     let (generation, epoch) = (copy.generation + COUNTER_MARGIN, copy.epoch + COUNTER_MARGIN);
     Manifest { generation, epoch, compactor: String::new(), ..copy.clone() }
-}
-
-/// The newest copy, or the manifest that the votes have accepted since.
-async fn newest_remains(store: &Store) -> Result<Option<Arc<Manifest>>> {
-    let copy = newest_copy(store).await?;
-    let Some(key) = last_vote_key(store).await? else { return Ok(copy) };
-    let accepted = read_both_votes(store.home(), key).await?.accepted.map(|(_, it)| it);
-    Ok(copy.into_iter().chain(accepted).max_by_key(|it| it.rank()))
 }
 
 /// An older copy is of no use, because the sweeper protects only what the newest one needs.

@@ -119,8 +119,7 @@ async fn repair_objects(
     let mut findings: Vec<Finding> = Vec::new();
     let (mut shown, mut replans, ledger) = (None, 0, Ledger::default());
     let (store, problem) = &check_manifest(store).await?;
-    let is_lost = store.places().has_home() && problem.is_some() && store.manifest().await.is_err();
-    if let Some((problem, quorum)) = problem.clone().zip(store.quorum()).filter(|_| !is_lost) {
+    if let Some((problem, quorum)) = problem.clone().zip(store.quorum()) {
         findings
             .push(places::choose_manifest(store, quorum, problem, accept_loss, &*progress).await?);
         if !findings[0].applied {
@@ -231,7 +230,7 @@ async fn plan_behind(
     progress: &dyn Progress,
 ) -> Result<(Vec<Finding>, BTreeSet<ObjectKey>)> {
     let database = restored.database;
-    let store = &store.assuming(&restored)?;
+    let store = &Store::from(&store.home().for_database(database));
     let mut history = History::check_after(store, Some(Arc::new(restored)), progress).await?;
     history.problems.retain(|problem| problem.needed || problem.damage == Damage::Foreign);
     let ledger = Ledger::default();

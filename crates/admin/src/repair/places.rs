@@ -67,8 +67,6 @@ pub(super) async fn choose_manifest(
         finding.applied = quorum.recover(all[0], if_unchanged).await?;
         if !finding.applied {
             finding.remedy = HAS_CHANGED;
-        } else {
-            store.home().store_manifest_copy(&*store.manifest().await?).await?;
         }
         break;
     }
@@ -121,15 +119,8 @@ pub(super) async fn restore_places(
     act: bool,
 ) -> Result<Vec<Finding>> {
     let Some(quorum) = store.quorum() else { return Ok(Vec::new()) };
-    let finding = |problem: Problem, applied: bool| {
-        let remedy = match problem.key {
-            _ if act && !applied => HAS_CHANGED,
-            _ if problem.place.is_some() => Remedy::RestoreInPlace,
-            key if history.sole_seals().any(|it| it == key) => Remedy::Reseal,
-            ObjectKey::Tide(..) => Remedy::RestoreTide,
-            key if matches!(key.original(), ObjectKey::Vote(_)) => Remedy::CopyManifest,
-            _ => Remedy::CopyTide,
-        };
+    let finding = |problem, applied: bool| {
+        let remedy = if act && !applied { HAS_CHANGED } else { Remedy::RestoreInPlace };
         Finding { problem, remedy, applied }
     };
     let mut findings = Vec::from_iter(refill_place(store, quorum, act).await?);
@@ -143,16 +134,13 @@ pub(super) async fn restore_places(
     findings.extend(weaknesses.into_iter().map(|it| finding(it, applied)));
 
     let mend = |WeakSlot { problem, cure, .. }| async move {
-        let Some(Cure { place, key, old, new, twin }) = cure else {
+        let Some(Cure { place, key, old, new }) = cure else {
             return Result::<_>::Ok(Finding { problem, remedy: Remedy::Unneeded, applied: false });
         };
         // A failed condition may be due to our own earlier attempt.
         let applied = act
             && (place.bucket().swap_or_create(key, new.clone(), old).await?.is_some()
-                || place.bucket().get(key).await? == Some(new.clone()));
-        if let Some(twin) = twin.filter(|_| applied) {
-            place.bucket().put(twin, new).await?;
-        }
+                || place.bucket().get(key).await? == Some(new));
         Ok(finding(problem, applied))
     };
     let (weak, unproven): (Vec<_>, Vec<_>) =

@@ -66,7 +66,6 @@ async fn begin_term(
             && let Some(chosen) = quorum.choose(promise, once).await?
         {
             quorum.publish(&chosen).await?;
-            quorum.own().bucket().store_manifest_copy(&chosen).await?;
             return Ok(has_term(&chosen));
         }
     }

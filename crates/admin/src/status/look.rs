@@ -24,7 +24,7 @@ pub async fn status(places: impl Into<Places>) -> Result<Status> {
     // Where there is no database, say so before listing anything.
     recent_manifest(places).await?;
     // Listed before the tides are read, or segments that came meanwhile would count as lag.
-    let list = async |folder| match places.several() {
+    let list = async |folder| match places.quorum() {
         // These give only sizes, so an unsound place may stand in for one that is down.
         Some(quorum) => quorum.map_clients(Bucket::unchecked).list(folder, usize::MAX).await,
         None => bucket.list(folder, usize::MAX).await,
@@ -47,7 +47,7 @@ pub async fn status(places: impl Into<Places>) -> Result<Status> {
     let known = bucket.known_manifest().map_or_else(|| manifest.clone(), |(known, _)| known);
     let leaving = known.places.leaving.iter().flat_map(|list| list.iter());
     let listed = places.at(known.places.version);
-    let (places, spare_places) = match listed.as_ref().and_then(Places::several) {
+    let (places, spare_places) = match listed.as_ref().and_then(Places::quorum) {
         Some(quorum) => {
             let pins = tidemark_history::pin::hold_all(places, &known.history).await;
             let (places, spare) = super::quorum::look(quorum, &known, head).await;

@@ -21,8 +21,7 @@ pub(crate) struct FileCopy {
 impl Store {
     /// The keys that a place should have for `file`.
     fn keys_of(&self, file: &File) -> Vec<ObjectKey> {
-        let has_twins = self.places.has_home();
-        if has_twins { file.name.keys().into() } else { vec![file.key()] }
+        if self.quorum().is_some() { vec![file.key()] } else { file.name.keys().into() }
     }
 
     /// Reads the copies of `file` one by one, nearest first. One place may be left out.
@@ -30,7 +29,7 @@ impl Store {
         &'a self,
         file: &'a File,
     ) -> impl Stream<Item = Result<FileCopy>> + Unpin + Send + 'a {
-        let Some(quorum) = self.places.several() else {
+        let Some(quorum) = self.quorum() else {
             let read = move |key| async move {
                 Ok(FileCopy { place: None, key, found: self.home().get_file(file, key).await? })
             };

@@ -3,11 +3,9 @@
 use std::sync::Arc;
 
 use futures::StreamExt;
-use futures::future::{ready, try_join_all};
+use futures::future::ready;
 use futures::stream::{self, BoxStream};
-use tidemark_bucket::format::{
-    Entry, Manifest, PlaceList, Seal, Segment, Slot, Tide, TideId, may_be_seal,
-};
+use tidemark_bucket::format::{Entry, Manifest, Seal, Segment, Slot, Tide, TideId, may_be_seal};
 use tidemark_bucket::{Error, Nonce, ObjectKey, Result};
 use tidemark_crdt::{Position, Seq, TideNo};
 use tidemark_log::{Carried, Witness, carried_by, or_carried};
@@ -41,16 +39,11 @@ impl Chain {
     }
 }
 
-/// The key of the second object of the tide's `slot`, in each voter of `list`.
-pub(crate) fn copy_key(list: &PlaceList, slot: TideId) -> ObjectKey {
-    if list.is_quorum() { slot.key().with_twin()[1] } else { slot.copy_key() }
-}
-
 impl Store {
     /// What `seal` shows in this `slot` of a replica's log. In a quorum, the slots before it may have
     /// been read in the only place that had them (rule Q4).
     pub(crate) fn witness_of(&self, seal: Seal, slot: Seq) -> Witness {
-        Witness::of_log_seal(seal, if self.places().several().is_none() { slot } else { 0 })
+        Witness::of_log_seal(seal, if self.quorum().is_none() { slot } else { 0 })
     }
 
     pub(crate) async fn read_slot<T: Entry>(&self, key: ObjectKey) -> Result<Option<Slot<T>>> {
@@ -156,8 +149,8 @@ impl Store {
                 Slot::Filled(_) => seal.is_none(),
             }));
         };
-        let sizes = try_join_all(self.counted_keys(quorum, slot.key()).map(|key| self.sizes(key)));
-        if sizes.await?.concat().into_iter().filter(|&it| !may_be_seal(it)).count() >= 2 {
+        let holders = self.sizes(slot.key()).await?.into_iter().filter(|&it| !may_be_seal(it));
+        if holders.count() >= quorum.majority() {
             return Ok(Some(true));
         }
         let chain = Chain::Listed(self.manifest().await?);

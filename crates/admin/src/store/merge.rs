@@ -67,8 +67,8 @@ pub(super) fn merged<'a>(answers: &[Option<&'a Object>], majority: usize) -> Opt
     if is_decided { best } else { damaged.into_iter().max_by_key(|it| it.size()) }
 }
 
-/// Whether a place has damage, or only a minority has the entry.
-pub(super) fn is_weak(answers: &[Option<&Object>], majority: usize) -> bool {
+/// Whether a place has damage, or only one has the entry.
+pub(super) fn is_weak(answers: &[Option<&Object>]) -> bool {
     let count = |holding| answers.iter().flatten().filter(|it| it.holding == holding).count();
-    count(Holding::Damage) > 0 || (1..majority).contains(&count(Holding::Entry))
+    count(Holding::Damage) > 0 || count(Holding::Entry) == 1
 }

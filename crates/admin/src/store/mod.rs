@@ -28,7 +28,7 @@ use tidemark_bucket::{
 use tidemark_places::{Answers, Kind, Place, Places, Quorum, Subset};
 
 pub(crate) use self::files::FileCopy;
-pub(crate) use self::logs::{Chain, copy_key};
+pub(crate) use self::logs::Chain;
 pub(crate) use self::merge::{Holding, Object};
 use self::moving::OtherList;
 pub(crate) use self::moving::{is_due_to_move, refuse_during_move};
@@ -235,14 +235,6 @@ impl Store {
         Ok(all)
     }
 
-    /// The store of the database that `manifest` describes, whatever its home's manifest key holds.
-    pub(crate) fn assuming(&self, manifest: &Manifest) -> Result<Self> {
-        Ok(match manifest.places.is_quorum() {
-            true => Self::from(&self.places.clone().in_quorum(manifest, 0)?),
-            false => Self::from(&self.home().for_database(manifest.database)),
-        })
-    }
-
     /// The size of an object: the largest, if the places differ.
     pub(crate) async fn head(&self, key: ObjectKey) -> Result<Option<u64>> {
         Ok(self.sizes(key).await?.into_iter().max())
@@ -272,7 +264,7 @@ impl Store {
         };
         let answers = self.read_each(quorum, key).await?;
         let objects = Vec::from_iter(answers.iter().map(|(_, object)| object.as_ref()));
-        if merge::is_weak(&objects, quorum.majority()) {
+        if merge::is_weak(&objects) {
             self.weak.lock().insert(key);
         }
         let revision = |(place, object): &(Place, Option<Object>)| {
@@ -282,7 +274,7 @@ impl Store {
         let merged = merge::merged(&objects, quorum.majority());
         let mut value = merged.map(|it| it.stored.value.clone());
         // A gatherer takes an entry from a twin too.
-        if let Some(twin) = self.slot_twin(key)
+        if let Some(twin) = slot_twin(key)
             && merged.is_none_or(|it| it.holding > Holding::RepairSeal)
         {
             let twins = self.read_each(quorum, twin).await?.into_iter().filter_map(|it| it.1);
@@ -308,12 +300,11 @@ impl Store {
 
     pub(crate) async fn put(&self, key: ObjectKey, bytes: Bytes) -> Result<()> {
         let Some(quorum) = self.quorum() else { return self.home().put(key, bytes).await };
-        let twin = self.slot_twin(key);
         let put = |place: Place| {
             let bytes = bytes.clone();
             async move {
                 place.bucket().put(key, bytes.clone()).await?;
-                put_twin(place.bucket(), twin, bytes).await
+                put_twin(place.bucket(), key, bytes).await
             }
         };
         self.ask(quorum, Kind::write_of(key), put).await.map(drop)
@@ -339,11 +330,11 @@ impl Store {
         let swap = |index: usize, bucket: Bucket| {
             let (old, new) =
                 (old.as_ref().and_then(|it| it.revisions.get(&index).cloned()), new.clone());
-            let twin = self.slot_twin(key);
+            let has_twins = self.quorum().is_some();
             async move {
                 let is_swapped = bucket.swap_or_create(key, new.clone(), old).await?.is_some();
-                if is_swapped {
-                    put_twin(&bucket, twin, new).await?;
+                if is_swapped && has_twins {
+                    put_twin(&bucket, key, new).await?;
                 }
                 Ok(is_swapped)
             }
@@ -357,32 +348,22 @@ impl Store {
     pub(crate) async fn delete(&self, keys: &[ObjectKey]) -> Result<()> {
         match self.quorum() {
             Some(quorum) => {
-                let twins = keys.iter().filter_map(|&key| self.slot_twin(key));
+                let twins = keys.iter().filter_map(|&key| slot_twin(key));
                 quorum.delete(&Vec::from_iter(twins.chain(keys.iter().copied()))).await
             }
             None => self.home().delete(keys).await,
         }
     }
-
-    /// The twin of a slot, or of a tide's copy, if it has one in these places.
-    pub(crate) fn slot_twin(&self, key: ObjectKey) -> Option<ObjectKey> {
-        let is_slot = matches!(key, ObjectKey::Tide(..) | ObjectKey::TideCopy(..));
-        key.twin().filter(|_| is_slot && self.quorum().is_some())
-    }
-
-    /// The entry of the slot `key` counts once the places have two objects of it under these keys.
-    pub(crate) fn counted_keys(
-        &self,
-        quorum: &Quorum,
-        key: ObjectKey,
-    ) -> impl Iterator<Item = ObjectKey> + use<> {
-        [key].into_iter().chain(self.slot_twin(key).filter(|_| quorum.own().is_sole()))
-    }
 }
 
-/// Makes the `twin` of a slot agree with the `bytes` that a command has put in that slot.
-async fn put_twin(place: &Bucket, twin: Option<ObjectKey>, bytes: Bytes) -> Result<()> {
-    OptionFuture::from(twin.map(|twin| place.put(twin, bytes))).await.unwrap_or(Ok(()))
+/// The twin of a tide's slot, or of its copy.
+fn slot_twin(key: ObjectKey) -> Option<ObjectKey> {
+    key.twin().filter(|_| matches!(key, ObjectKey::Tide(..) | ObjectKey::TideCopy(..)))
+}
+
+/// Makes the twin of a slot agree with the `bytes` that a command has put in that slot.
+async fn put_twin(place: &Bucket, key: ObjectKey, bytes: Bytes) -> Result<()> {
+    OptionFuture::from(slot_twin(key).map(|twin| place.put(twin, bytes))).await.unwrap_or(Ok(()))
 }
 
 /// Damage counts only if it comes twice with the same bytes, since `repair` overwrites it.

@@ -1,8 +1,8 @@
 //! Reading a database whose slots lie in two lists of places (rule Q16 in `docs/protocol.md`).
 //!
 //! A slot is filled in one list only, and both lists share two places. So between two quorums, a
-//! reader asks both, and takes the answers of all four places together. A home's mirrors have
-//! tides that never counted, so a home can be read only until the quorum's first term begins.
+//! reader asks both, and takes the answers of all four places together. A home has other rules than
+//! a quorum, and can be read only until the quorum's first term begins.
 
 use std::sync::Arc;
 
@@ -56,7 +56,7 @@ impl Store {
             return Ok(self.clone());
         };
         let old = Self { unreached: self.unreached.clone(), ..Self::from(&old) };
-        Ok(match old.places.several() {
+        Ok(match old.quorum() {
             Some(_) => {
                 let list = &manifest.places;
                 let leaving = list.leaving.iter().flat_map(|it| &it.quorum);
@@ -113,13 +113,10 @@ impl Store {
     /// The terms that have stored any tide so far. A gatherer does not wait until its term is
     /// published, so this reads the votes. Fails if some slots lie in places that are not read.
     pub(crate) async fn chain(&self) -> Result<Chain> {
-        if let Some(OtherList::Unused(quorum)) = &self.other {
-            let manifest = quorum.last_accepted().await?;
-            return match manifest.terms.last() {
-                Some(term) if term.version == quorum.version() => Err(is_moving()),
-                Some(_) => Ok(Chain::Listed(manifest)),
-                None => Ok(Chain::Seals),
-            };
+        if let Some(OtherList::Unused(quorum)) = &self.other
+            && quorum.last_accepted().await?.terms.last().is_some()
+        {
+            return Err(is_moving());
         }
         let Some(quorum) = self.quorum() else { return Ok(Chain::Seals) };
         let manifest = quorum.last_accepted().await?;

@@ -78,9 +78,6 @@ pub(super) async fn fence_old_processes(store: &Store) -> Result<()> {
 /// Returns a walk after which no old gatherer can store a tide.
 async fn seal_old_term(store: &Store) -> Result<Walk> {
     let mut walk = Walk::to_end(store, &mut ()).await?;
-    if store.quorum().is_some() && store.places().has_home() {
-        return Ok(walk);
-    }
     // Nobody gathers in this term. Every upgrade to this format names the same, and so knows an
     // earlier run's seal.
     let successor = Nonce(walk.manifest.database.0 ^ u64::from(VERSION));

@@ -8,12 +8,11 @@
 use std::sync::Arc;
 
 use tidemark_bucket::format::{Features, Manifest};
-use tidemark_bucket::{Bucket, Error as BucketError, ObjectKey, Prefix, has_one_voter};
+use tidemark_bucket::{Bucket, Error as BucketError, ObjectKey, Prefix};
 use tidemark_places::Places;
 
 use super::features::{MAX_ATTEMPTS, TOO_SLOW};
 use super::fence::{End, examine_end, fence_old_processes};
-use super::one_bucket::give_voter;
 use crate::store::Store;
 use crate::walk::Walk;
 use crate::{Error, Result};
@@ -28,7 +27,7 @@ pub async fn earlier_format(places: &Places) -> Result<Option<u8>> {
 
 async fn manifest_of_any_format(places: &Places) -> Result<Arc<Manifest>> {
     places.home().accept_earlier_formats();
-    Ok(match places.several() {
+    Ok(match places.quorum() {
         // The usual read does without a place only if the others have marks, and these have none yet.
         Some(quorum) => quorum.read_manifests(|_| true).await?,
         None => places.home().manifest().await?.value,
@@ -39,10 +38,7 @@ async fn manifest_of_any_format(places: &Places) -> Result<Arc<Manifest>> {
 #[crate::boxed(?Send)]
 pub async fn migrate(places: &Places) -> Result<()> {
     let (store, manifest) = (Store::from(places), manifest_of_any_format(places).await?);
-    let has_voters = manifest.features.contains(Features::QUORUM);
-    if manifest.places.has_home() && (has_voters || has_one_voter()) {
-        give_voter(places.home()).await?;
-    } else if is_old(manifest.features) {
+    if is_old(manifest.features) {
         if manifest.places.is_moving() {
             return Err(Error::NeedsOldMove);
         }
@@ -107,7 +103,7 @@ async fn swap_manifest(store: &Store) -> Result<Arc<Manifest>> {
         let old = bucket.manifest().await?;
         if !is_old(old.value.features) {
             // An interrupted run may have left the swap without its last step.
-            match store.places().several() {
+            match store.quorum() {
                 Some(quorum) => quorum.publish(&old.value).await?,
                 None => bucket.store_manifest_copy(&old.value).await?,
             }

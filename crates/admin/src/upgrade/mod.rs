@@ -5,7 +5,6 @@ mod features;
 mod fence;
 mod migrate;
 mod old_twins;
-mod one_bucket;
 
 pub use self::features::{Job, Outdated, Upgrade, upgrade};
 pub use self::migrate::{accept_manifest_from_before_upgrade, earlier_format, migrate};

@@ -18,7 +18,7 @@ const MAX_CONCURRENT_COPIES: usize = 32;
 /// Stores each old twin that the snapshot does not cover where it is read now, if that key is free. Its
 /// writer has sent the same bytes to the slot, so that PUT could land at any time too.
 pub(super) async fn copy_old_twins(store: &Store) -> Result<()> {
-    let Some(quorum) = store.places().several() else { return Ok(()) };
+    let Some(quorum) = store.quorum() else { return Ok(()) };
     let manifest = store.manifest().await?;
     let listings = store.ask(quorum, Kind::List, list_logs_and_copies).await?;
     let copies = listings.iter().map(|(place, listed)| copy_in(place.bucket(), listed, &manifest));
@@ -27,7 +27,7 @@ pub(super) async fn copy_old_twins(store: &Store) -> Result<()> {
 
 /// Puts the old twin of each segment that `gathered` does not include over its slot, if that is damaged.
 pub(super) async fn mend_from_old_twins(store: &Store, gathered: &TideHeader) -> Result<()> {
-    let Some(quorum) = store.places().several() else { return Ok(()) };
+    let Some(quorum) = store.quorum() else { return Ok(()) };
     let slots = store.list(Prefix::Copies).await?.into_iter().filter_map(|it| match it.key {
         ObjectKey::OldSegmentTwin(at) if !gathered.vector.includes(at) => Some(at),
         _ => None,
@@ -54,7 +54,7 @@ pub(super) async fn mend_from_old_twins(store: &Store, gathered: &TideHeader) ->
 /// Stores each segment of an old log that `gathered` does not include in every place that answers. Nothing
 /// carries it, so only a third copy outlasts a lost object while a place is down.
 pub(super) async fn spread_old_segments(store: &Store, gathered: &TideHeader) -> Result<()> {
-    let Some(quorum) = store.places().several() else { return Ok(()) };
+    let Some(quorum) = store.quorum() else { return Ok(()) };
     let is_wanted = |key| match key {
         ObjectKey::Segment(at) if !gathered.vector.includes(at) => {
             gathered.owners.get(&at.log).is_some_and(|owner| is_old(owner.join.understands))

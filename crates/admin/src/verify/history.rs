@@ -40,8 +40,6 @@ pub(crate) struct History {
     pub segments: BTreeMap<ObjectKey, Content>,
     /// The intact marks of the logs.
     pub marks: BTreeMap<LogId, SavedMark>,
-    /// The slots of the tides that may have fewer than two objects.
-    pub unpaired: BTreeSet<ObjectKey>,
     /// The copies that could not take the place of their intact slots, each with that slot.
     pub bad_copies: BTreeMap<ObjectKey, TideId>,
     /// Tides first, and each log's slots in order.
@@ -67,7 +65,7 @@ impl History {
             list(Prefix::Copies),
             list(Prefix::Joins)
         )?;
-        let unpaired = add_lone_twins(store, &mut tides, &copies);
+        add_lone_twins(store, &mut tides, &copies);
         let listed = logs.iter().chain(&tides).chain(&copies).chain(&joins);
         progress.begin("history", Some(listed.map(|object| object.size).sum()));
         let read_tides = |listed: Vec<Listed>| {
@@ -101,7 +99,6 @@ impl History {
             copies,
             segments,
             marks,
-            unpaired,
             bad_copies: BTreeMap::new(),
             problems,
         };
@@ -188,8 +185,7 @@ impl History {
             let (objects, may_be_absent) = match key {
                 ObjectKey::Segment(slot) => {
                     // A quorum's gatherer may have taken it from the only place that had it.
-                    let is_excused = store.places().several().is_some()
-                        && head.vector.includes(slot)
+                    let is_excused = store.quorum().is_some() && head.vector.includes(slot)
                         || manifest.header.vector.includes(slot)
                         || self.may_be_bypassed(slot);
                     (&mut self.segments, is_excused)
@@ -233,10 +229,7 @@ impl History {
         if !suspects.is_empty() {
             let listed = store.list(Prefix::Tides).await?;
             let seals = listed.iter().filter(|it| may_be_seal(it.size)).map(|it| it.key);
-            let seals: BTreeSet<_> = seals
-                .chain(self.old_seals().map(|(key, _)| key))
-                .chain(self.sole_seals())
-                .collect();
+            let seals: BTreeSet<_> = seals.chain(self.old_seals().map(|(key, _)| key)).collect();
             suspects.retain(|(_, header)| {
                 let up_to_tide = ObjectKey::Tide(header.term, 0)..=header.id().key();
                 header.shows_fork_from(head)
@@ -252,7 +245,7 @@ impl History {
                 !copy.is_same_snapshot(manifest)
             }
             (ObjectKey::ManifestCopy(generation) | ObjectKey::GenerationMark(generation), _) => {
-                generation > manifest.copy_number()
+                generation > manifest.generation
             }
             (ObjectKey::Segment(Position { log, .. }) | ObjectKey::SavedMark(log), _)
                 if log >= head.vector.next_log =>
@@ -278,24 +271,12 @@ impl History {
         Ok(suspects.into_iter().map(|(key, _)| key).chain(others.map(|(&key, _)| key)).collect())
     }
 
-    /// The seals that end the terms of a sole voter. [`find_weak_slots`](super::find_weak_slots) checks them.
-    pub fn sole_seals(&self) -> impl Iterator<Item = ObjectKey> {
-        let manifest = &self.walk.manifest;
-        manifest.terms.seals().filter(|_| manifest.places.has_home())
-    }
-
     /// Adds a problem for each damaged or foreign object that has none yet.
     fn report(&mut self, joins: &BTreeMap<ObjectKey, Content>, foreign: &BTreeSet<ObjectKey>) {
-        let named = self.problems.iter().map(|problem| problem.key);
-        let named = BTreeSet::from_iter(named.chain(self.sole_seals()));
-        // `find_weak_slots` also checks the adopted copies of a sole voter.
-        let is_sole = !self.walk.follows_seals() && self.store.places().has_home();
-        let is_left = |key: &ObjectKey| {
-            is_sole && matches!(key, ObjectKey::TideCopy(..)) && !foreign.contains(key)
-        };
+        let named: BTreeSet<_> = self.problems.iter().map(|problem| problem.key).collect();
         let objects = self.tides.iter().chain(&self.copies).chain(&self.segments).chain(joins);
-        let problems = objects.filter(|(key, _)| !named.contains(key) && !is_left(key)).filter_map(
-            |(&key, content)| {
+        let problems =
+            objects.filter(|(key, _)| !named.contains(key)).filter_map(|(&key, content)| {
                 let (damage, needed) = match content {
                     _ if foreign.contains(&key) => {
                         (Damage::Foreign, matches!(key, ObjectKey::Segment(_)))
@@ -308,8 +289,7 @@ impl History {
                     _ => return None,
                 };
                 Some(Problem { needed, ..Problem::new(key, damage) })
-            },
-        );
+            });
         let problems: Vec<_> = problems.collect();
         self.problems.extend(problems);
     }
@@ -376,19 +356,13 @@ impl History {
 }
 
 /// Adds to the listed `tides` each slot whose twin alone is listed, since a read of it finds that twin.
-/// Returns the slots after the snapshot of which one object is listed, or whose twin may be a seal.
-fn add_lone_twins(
-    store: &Store,
-    tides: &mut Vec<Listed>,
-    copies: &[Listed],
-) -> BTreeSet<ObjectKey> {
+/// Those that the snapshot covers are left out.
+fn add_lone_twins(store: &Store, tides: &mut Vec<Listed>, copies: &[Listed]) {
     let covered = store.home().known_manifest().map_or(0, |(known, _)| known.header.tide);
     let is_needed = |key: &ObjectKey| matches!(*key, ObjectKey::Tide(_, tide) if tide > covered);
     let slots = BTreeSet::from_iter(tides.iter().map(|it| it.key).filter(is_needed));
     let twins = BTreeSet::from_iter(copies.iter().map(|it| it.key.original()).filter(is_needed));
     tides.extend(twins.difference(&slots).map(|&key| Listed { key, size: 0 }));
-    let seals = copies.iter().filter(|it| may_be_seal(it.size)).map(|it| it.key.original());
-    (&slots ^ &twins).into_iter().chain(seals.filter(is_needed)).collect()
 }
 
 /// Checks each tide against the one before.

@@ -19,9 +19,8 @@ pub(crate) async fn check_manifest_copy(
     history: &History,
 ) -> Result<Option<Problem>> {
     let manifest = &history.walk.manifest;
-    let key = ObjectKey::ManifestCopy(manifest.copy_number());
-    if !store.places().has_home() || matches!(history.copies.get(&key), Some(Content::Manifest(_)))
-    {
+    let key = ObjectKey::ManifestCopy(manifest.generation);
+    if store.quorum().is_some() || matches!(history.copies.get(&key), Some(Content::Manifest(_))) {
         return Ok(None);
     }
     let listed = store.list(Prefix::Copies).await?.into_iter().map(|it| it.key);
@@ -34,13 +33,13 @@ pub(crate) async fn check_manifest_copy(
                 !misses_import
                     && copy.settings == manifest.settings
                     && (copy.header.tide >= manifest.header.tide
-                        || has_next_tide(store, &copy, manifest).await?)
+                        || has_next_tide(store, &copy).await?)
                     && store.has_all_files(&copy).await?
             }
             _ => false,
         },
         // The first manifest may have no copy yet, unless the pointer shows that one was stored.
-        None => manifest.copy_number() == 0 && store.head(ObjectKey::NewestCopy).await?.is_none(),
+        None => manifest.generation == 0 && store.head(ObjectKey::NewestCopy).await?.is_none(),
     };
     if is_sound {
         return Ok(None);
@@ -51,16 +50,14 @@ pub(crate) async fn check_manifest_copy(
         Some(Content::Damaged(damage)) => damage,
         Some(_) => return Ok(None),
     };
-    let is_current = store.manifest().await?.rank() == manifest.rank();
+    let is_current = store.manifest().await?.generation == manifest.generation;
     Ok(is_current.then(|| Problem { needed: false, ..Problem::new(key, damage) }))
 }
 
 /// Whether the tide after `manifest` can be read. A seal in its slot is not enough, since seals are
 /// never swept.
-async fn has_next_tide(store: &Store, manifest: &Manifest, newest: &Manifest) -> Result<bool> {
-    let tide = manifest.header.tide + 1;
-    let term = newest.terms.holding(tide).map_or(manifest.header.term, |it| it.id);
-    let mut slot = TideId { term, tide };
+async fn has_next_tide(store: &Store, manifest: &Manifest) -> Result<bool> {
+    let mut slot = TideId { term: manifest.header.term, tide: manifest.header.tide + 1 };
     let mut terms = BTreeSet::new();
     while terms.insert(slot.term) {
         match store.read_slot::<Tide>(slot.key()).await {

@@ -40,7 +40,7 @@ pub use self::problem::{Damage, Problem};
 pub(crate) use self::redundancy::{Cure, WeakSlot, find_weak_slots};
 pub(crate) use self::remains::Remains;
 pub(crate) use self::snapshot::Snapshot;
-pub(crate) use self::votes::{Register, last_vote_key, read_both_votes};
+pub(crate) use self::votes::Register;
 use crate::Store;
 use crate::store::is_due_to_move;
 use crate::stranded::{self, KeptWrites};
@@ -192,7 +192,7 @@ fn count_found(objects: &BTreeMap<ObjectKey, Content>) -> usize {
 #[crate::boxed]
 pub(crate) async fn check_manifest(mut store: Store) -> Result<(Store, Option<Problem>)> {
     let mut problem = None;
-    if store.places().has_home()
+    if store.quorum().is_none()
         && let Err(error) = store.manifest().await
     {
         problem = Some(match error {
@@ -202,9 +202,7 @@ pub(crate) async fn check_manifest(mut store: Store) -> Result<(Store, Option<Pr
             error => Problem::of(error)?,
         });
         if let Remains::Place(manifest) = Box::pin(Remains::read(store.home())).await? {
-            store = store.assuming(&manifest)?;
-        } else {
-            return Ok((store, problem));
+            store = Store::from(&store.places().clone().in_quorum(&manifest, 0)?);
         }
     }
     if let Some(quorum) = store.quorum() {

@@ -40,8 +40,7 @@ impl Problem {
 
     /// A bad object in one `place`, for which the other places make up.
     pub(crate) fn in_place(place: &Place, key: ObjectKey, damage: Damage) -> Self {
-        let place = (!place.is_sole()).then(|| place.name().into());
-        Self { place, needed: false, ..Self::new(key, damage) }
+        Self { place: Some(place.name().into()), needed: false, ..Self::new(key, damage) }
     }
 
     pub(crate) fn corrupt(key: ObjectKey, why: impl ToString) -> Self {
@@ -71,9 +70,7 @@ impl fmt::Display for Problem {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let aside = match self.key {
             _ if self.needed || self.place.is_some() => "",
-            ObjectKey::ManifestCopy(_) | ObjectKey::TideCopy(..) | ObjectKey::Twin(_) => {
-                " (it is only a copy)"
-            }
+            ObjectKey::ManifestCopy(_) | ObjectKey::TideCopy(..) => " (it is only a copy)",
             _ => " (the database no longer depends on it)",
         };
         write!(f, "{} {}{aside}", self.name(), self.damage)

@@ -1,13 +1,12 @@
 //! Checking that two places of a quorum have each slot that is needed, and that none has damage (rule
 //! Q1 in `docs/protocol.md`). Otherwise the database works, but would not survive the loss of a place.
-//! A sole place must have two objects of each tide and seal instead.
 
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use futures::future::OptionFuture;
 use futures::{StreamExt, TryStreamExt, stream};
-use tidemark_bucket::format::{Manifest, Seal, Term, TideId, may_be_seal};
+use tidemark_bucket::format::{Manifest, Seal, TideId, may_be_seal};
 use tidemark_bucket::{ObjectKey, Revision};
 use tidemark_places::{Place, Quorum};
 
@@ -32,8 +31,6 @@ pub(crate) struct Cure {
     pub key: ObjectKey,
     pub old: Option<Revision>,
     pub new: Bytes,
-    /// The twin, if that gets the same bytes afterwards.
-    pub twin: Option<ObjectKey>,
 }
 
 /// What the places that answer have in a slot, and as its copy if it is a tide's.
@@ -50,34 +47,18 @@ struct Holders {
 pub(crate) async fn find_weak_slots(store: &Store, history: &History) -> Result<Vec<WeakSlot>> {
     let Some(quorum) = store.quorum() else { return Ok(Vec::new()) };
     let terms = history.walk.manifest.terms.list.windows(2);
-    let is_sole = quorum.own().is_sole();
-    let is_reached =
-        |next: &Term| history.walk.damage.is_none() || next.first <= history.walk.head.tide;
-    let terms = terms.filter(|pair| match is_sole {
-        true => is_reached(&pair[1]),
-        false => pair[0].version == quorum.version(),
-    });
+    let terms = terms.filter(|pair| pair[0].version == quorum.version());
     let fences = BTreeSet::from_iter(terms.map(|pair| ObjectKey::Tide(pair[0].id, pair[1].first)));
     let slots = store.weak_objects().into_iter().filter_map(|key| match key.original() {
-        slot @ ObjectKey::Segment(_) if !is_sole => Some(slot),
-        slot @ ObjectKey::Tide(..) => Some(slot),
+        slot @ (ObjectKey::Segment(_) | ObjectKey::Tide(..)) => Some(slot),
         ObjectKey::TideCopy(tide, term) => Some(ObjectKey::Tide(term, tide)),
         _ => None,
     });
-    let unpaired = history.unpaired.iter().filter(|_| is_sole);
-    let slots = BTreeSet::from_iter(slots.chain(unpaired.chain(&fences).copied()));
+    let slots = BTreeSet::from_iter(slots.chain(fences.iter().copied()));
     let reads = stream::iter(slots).map(|key| Holders::read(store, quorum, key));
     let found: Vec<_> = reads.buffered(MAX_CONCURRENT_READS).try_collect().await?;
     // It is read last, since each place is swept at its own time.
     let manifest = store.manifest().await?;
-    if is_sole {
-        let judge = |it: &Holders| {
-            it.lacking_object(fences.contains(&it.key), history.needs(it.key, &manifest))
-        };
-        let is_new =
-            |it: &WeakSlot| history.problems.iter().all(|known| known.key != it.problem.key);
-        return Ok(found.iter().flat_map(judge).filter(|it| it.is_certain && is_new(it)).collect());
-    }
     let judge = |holders: &Holders| match holders.key {
         key if fences.contains(&key) => holders.lacking_seal(),
         key if history.problems.iter().any(|it| it.key == key && it.needed) => Vec::new(),
@@ -119,49 +100,12 @@ impl History {
 impl Holders {
     async fn read(store: &Store, quorum: &Quorum, key: ObjectKey) -> Result<Self> {
         let read = |key| store.read_each(quorum, key);
-        let read_if = async |key: Option<_>| OptionFuture::from(key.map(read)).await.transpose();
+        let copies = async { OptionFuture::from(copy_key(key).map(read)).await.transpose() };
         let (slots, twins, copies) =
-            futures::try_join!(read(key), read_if(key.twin()), read_if(copy_key(key)))?;
-        let (twins, copies) = (twins.unwrap_or_default(), copies.unwrap_or_default());
+            futures::try_join!(read(key), read(key.with_twin()[1]), copies)?;
+        let copies = copies.unwrap_or_default();
         let silent = quorum.places().len() - slots.len();
         Ok(Self { key, majority: quorum.majority(), silent, slots, copies, twins })
-    }
-
-    /// For a sole place, which needs two objects of a tide, or of the seal that `ends_term`.
-    fn lacking_object(&self, ends_term: bool, need: Need) -> Vec<WeakSlot> {
-        let keys = self.key.with_twin().into_iter().chain(copy_key(self.key));
-        let objects = keys.zip(self.slots.iter().chain(&self.twins).chain(&self.copies));
-        let wanted = if ends_term { Holding::Seal } else { Holding::Entry };
-        let intact = objects
-            .clone()
-            .filter_map(|(_, (_, it))| it.as_ref().filter(|it| it.holding == wanted));
-        let mut count = intact.clone().count();
-        let bytes = match ends_term {
-            true => Some(Seal::FINAL.encode(self.key)),
-            false => intact.map(|it| it.stored.value.clone()).next().filter(|_| need != Need::None),
-        };
-        let mut weak = Vec::new();
-        for (key, held @ (_, object)) in objects {
-            let is_lacking = match object {
-                Some(object) => object.holding == Holding::Damage,
-                None => bytes.is_some() && count < 2,
-            };
-            if is_lacking {
-                count += 1;
-                // The PUTs of both objects are sent at once, and their sender may have died meanwhile.
-                let is_certain = object.is_some() || ends_term || need == Need::TwoPlaces;
-                let mut lack = WeakSlot { is_certain, ..WeakSlot::new(key, held, bytes.clone()) };
-                // The finding about a seal stands for its twin too.
-                if let Some(cure) =
-                    lack.cure.as_mut().filter(|_| ends_term && key == self.key && count < 2)
-                {
-                    cure.twin = key.twin();
-                    return vec![lack];
-                }
-                weak.push(lack);
-            }
-        }
-        weak
     }
 
     /// A damaged twin is cured with what the slot of its place holds.
@@ -236,7 +180,7 @@ impl WeakSlot {
             Some(_) => Damage::Corrupt("it fails its checksums".into()),
             None => Damage::Missing,
         };
-        let cure = new.map(|new| Cure { place: place.clone(), key, old, new, twin: None });
+        let cure = new.map(|new| Cure { place: place.clone(), key, old, new });
         Self { problem: Problem::in_place(place, key, damage), cure, is_certain: true }
     }
 }

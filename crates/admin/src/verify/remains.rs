@@ -5,10 +5,10 @@
 
 use std::sync::Arc;
 
-use tidemark_bucket::format::Manifest;
-use tidemark_bucket::{Bucket, Nonce};
+use tidemark_bucket::format::{Manifest, Vote};
+use tidemark_bucket::{Bucket, Error as BucketError, Nonce};
 
-use super::votes::{last_vote_key, read_both_votes};
+use super::votes::last_vote_key;
 use crate::{Result, Store};
 
 /// What a bucket without a manifest was.
@@ -43,9 +43,7 @@ impl Remains {
         let homes = Vec::from_iter(all.iter().filter(|it| it.is_home()));
         Ok(match (&known[..], &homes[..]) {
             ([], _) => Self::Unknown,
-            ([only], _) if only.accepted.iter().all(|it| it.places.has_home()) => {
-                Self::Home(only.id)
-            }
+            ([Left { id, accepted: None, .. }], _) => Self::Home(*id),
             ([Left { accepted: Some(it), .. }], _) if all.len() == 1 => Self::Place(it.clone()),
             (_, [home]) if all.iter().all(|it| it.version() <= home.version()) => {
                 Self::Home(home.id)
@@ -59,7 +57,10 @@ impl Left {
     async fn read(bucket: &Bucket, id: Nonce) -> Result<Self> {
         let store = Store::from(&bucket.for_database(id));
         let accepted = match last_vote_key(&store).await? {
-            Some(key) => read_both_votes(store.home(), key).await?.accepted.map(|(_, it)| it),
+            Some(key) => match store.read(key, |bytes| Vote::decode(key, &bytes)).await {
+                Err(BucketError::Corrupt { .. }) => None,
+                vote => vote?.and_then(|it| it.accepted).map(|(_, manifest)| manifest),
+            },
             None => None,
         };
         let found = store.home().newest_manifest_copy().await?;
@@ -68,14 +69,10 @@ impl Left {
     }
 
     fn is_home(&self) -> bool {
-        self.newest().is_some_and(|it| it.places.has_home())
+        self.accepted.is_none() && self.copy.as_ref().is_some_and(|it| !it.places.is_quorum())
     }
 
     fn version(&self) -> Option<u32> {
-        self.newest().map(|it| it.places.version)
-    }
-
-    fn newest(&self) -> Option<&Manifest> {
-        self.accepted.as_deref().into_iter().chain(&self.copy).max_by_key(|it| it.rank())
+        self.accepted.as_deref().or(self.copy.as_ref()).map(|it| it.places.version)
     }
 }

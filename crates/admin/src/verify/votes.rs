@@ -6,11 +6,8 @@
 
 use std::sync::Arc;
 
-use futures::future::try_join_all;
 use tidemark_bucket::format::{Manifest, Vote};
-use tidemark_bucket::{
-    Bucket, Error as BucketError, ObjectKey, Prefix, check_follows, read_confirmed,
-};
+use tidemark_bucket::{Error as BucketError, ObjectKey, Prefix, check_follows, read_confirmed};
 use tidemark_places::{Kind, Place, Quorum, Root, Unfit};
 
 use super::{Damage, Problem};
@@ -31,14 +28,10 @@ pub(crate) struct Register {
     majority: usize,
     /// The places that have gone back, and the key of the marks that show it.
     gone_back: Vec<(Place, ObjectKey)>,
-    /// The number of a sole voter's newest copy of the manifest, and that copy if it is intact.
-    copy: Option<(u64, Option<Arc<Manifest>>)>,
 }
 
 impl Register {
     pub async fn read(store: &Store, quorum: &Quorum) -> Result<Self> {
-        // A copy is stored only once its manifest is published.
-        let copy = if quorum.own().is_sole() { read_newest_copy(store).await? } else { None };
         let published = store.ask(quorum, Kind::Read, read_published).await?;
         // A new list's votes start empty, which would look like a loss.
         if let Some(newest) = intact(&published).max_by_key(|it| it.rank()) {
@@ -63,15 +56,13 @@ impl Register {
             votes,
             twins,
             gone_back,
-            copy,
         })
     }
 
     /// Every manifest that a place has published or accepted, newest first.
     pub fn manifests(&self) -> Vec<&Arc<Manifest>> {
         let accepted = self.all_votes().filter_map(|vote| Some(&vote.accepted.as_ref()?.1));
-        let copy = self.copy.iter().flat_map(|(_, it)| it);
-        let mut all = Vec::from_iter(intact(&self.published).chain(accepted).chain(copy));
+        let mut all = Vec::from_iter(intact(&self.published).chain(accepted));
         all.sort_by_key(|it| std::cmp::Reverse(it.rank()));
         all
     }
@@ -95,24 +86,11 @@ impl Register {
         };
         let has_gone_back = match self.last_accepted() {
             Some(accepted) => !self.leads_to(accepted),
-            None => {
-                newest.terms.takeovers > 0
-                    && newest.terms.last().is_some_and(|it| it.version == newest.places.version)
-            }
+            None => newest.terms.takeovers > 0,
         };
-        // If the votes are as old, a second history may have begun, which only the tides can show.
-        let accepted = self.last_accepted().map_or(0, |it| it.copy_number());
-        let is_old =
-            self.copy.iter().any(|(it, _)| (newest.copy_number() + 1..=accepted).contains(it));
-        let has_twin =
-            |place: &Place| place.is_sole() && intact(&self.twins).any(|it| it.accepted.is_some());
         Some(if !self.leads_to(newest) {
             Problem::corrupt(ObjectKey::Manifest, "the places have manifests of two histories")
-        } else if is_old {
-            Problem::corrupt(ObjectKey::Manifest, "it is older than its newest copy")
-        } else if self.votes.iter().filter(|it| it.1.is_ok() || has_twin(&it.0)).count()
-            < self.majority
-        {
+        } else if intact(&self.votes).count() < self.majority {
             Problem::corrupt(self.key, "fewer than two places have it intact")
         } else if has_gone_back {
             Problem::corrupt(self.key, "the places have forgotten a manifest that they had chosen")
@@ -125,11 +103,8 @@ impl Register {
     pub fn weaknesses(&self) -> Vec<Problem> {
         let newest = self.newest_published().map(|it| it.rank()).unwrap_or_default();
         // A quorum's first manifest is published without a vote.
-        // So is the first one after an upgrade or a promotion.
-        let is_voted = self.majority > 1 || self.last_accepted().is_some();
-        let is_behind = |vote: &Vote| {
-            is_voted && vote.accepted.as_ref().map_or((0, 0), |it| it.1.rank()) < newest
-        };
+        let is_behind =
+            |vote: &Vote| vote.accepted.as_ref().map_or((0, 0), |it| it.1.rank()) < newest;
         let holders = intact(&self.votes).filter(|it| !is_behind(it)).count();
         let of_votes = self.votes.iter().filter_map(|(place, vote)| match vote {
             Ok(vote) if holders + self.silent >= self.majority || !is_behind(vote) => None,
@@ -140,9 +115,7 @@ impl Register {
             Some(Problem::in_place(place, ObjectKey::Manifest, manifest.clone().err()?))
         });
         let of_twins = self.twins.iter().filter_map(|(place, twin)| {
-            let is_lost = place.is_sole() && twin.as_ref().is_ok_and(is_behind);
-            let damage = twin.clone().err().or(is_lost.then_some(Damage::Missing))?;
-            Some(Problem::in_place(place, self.key.twin()?, damage))
+            Some(Problem::in_place(place, self.key.twin()?, twin.clone().err()?))
         });
         let of_marks = self.gone_back.iter();
         let of_marks = of_marks.map(|(place, key)| Problem::in_place(place, *key, Damage::Missing));
@@ -158,27 +131,9 @@ impl Register {
     }
 }
 
-pub(crate) async fn last_vote_key(store: &Store) -> Result<Option<ObjectKey>> {
-    let keys = store.list(Prefix::Copies).await?.into_iter().map(|it| it.key.original());
+pub(super) async fn last_vote_key(store: &Store) -> Result<Option<ObjectKey>> {
+    let keys = store.list(Prefix::Copies).await?.into_iter().map(|it| it.key);
     Ok(keys.filter(|key| matches!(key, ObjectKey::Vote(_))).max())
-}
-
-/// What the vote `key` and its twin show together. One that is damaged shows nothing.
-pub(crate) async fn read_both_votes(bucket: &Bucket, key: ObjectKey) -> Result<Vote> {
-    let votes = try_join_all(key.with_twin().map(|at| read_vote_in(bucket, at))).await?;
-    let promised = votes.iter().flatten().map(|it| it.promised).max().unwrap_or_default();
-    let accepted = votes.into_iter().flatten().filter_map(|it| it.accepted).max_by_key(|it| it.0);
-    Ok(Vote { promised, accepted })
-}
-
-async fn read_newest_copy(store: &Store) -> Result<Option<(u64, Option<Arc<Manifest>>)>> {
-    let newest = store.list(Prefix::Copies).await?.into_iter().filter_map(|it| match it.key {
-        ObjectKey::ManifestCopy(number) => Some(number),
-        _ => None,
-    });
-    let Some(number) = newest.max() else { return Ok(None) };
-    let bytes = store.get(ObjectKey::ManifestCopy(number)).await?;
-    Ok(Some((number, bytes.and_then(|it| Manifest::decode_valid(&it).ok()).map(Arc::new))))
 }
 
 fn intact<T>(objects: &InPlaces<T>) -> impl Iterator<Item = &T> {
@@ -201,14 +156,7 @@ async fn read_published(place: Place) -> Result<Result<Arc<Manifest>, Damage>, B
 }
 
 async fn read_vote(place: Place, key: ObjectKey) -> Result<Result<Vote, Damage>, BucketError> {
-    read_vote_in(place.bucket(), key).await
-}
-
-async fn read_vote_in(
-    bucket: &Bucket,
-    key: ObjectKey,
-) -> Result<Result<Vote, Damage>, BucketError> {
-    match read_confirmed(bucket, key, |bytes| Vote::decode(key.original(), &bytes)).await {
+    match read_confirmed(place.bucket(), key, |bytes| Vote::decode(key.original(), &bytes)).await {
         Ok(found) => Ok(Ok(found.map(|(vote, _)| vote).unwrap_or_default())),
         Err(BucketError::Corrupt { why, .. }) => Ok(Err(Damage::Corrupt(why))),
         Err(error) => Err(error),

@@ -179,7 +179,7 @@ async fn a_tide_that_a_lost_seal_had_kept_out_is_not_made_from_its_cut() {
     let first = db.tide().await;
     db.tide().await;
     db.lose(&[seal, first]).await;
-    assert_eq!(db.repaired().await, db.rebuild_and_reseal());
+    assert_eq!(db.repaired().await, [Remedy::Rebuild]);
     assert_eq!(db.bytes(seal).await, original);
 }
 

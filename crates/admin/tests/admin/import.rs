@@ -12,9 +12,8 @@ use rand::seq::SliceRandom;
 use tidemark_admin::Error;
 use tidemark_admin::history::set_window;
 use tidemark_admin::import::{Lines, Options, import};
-use tidemark_bucket::format::{Manifest, Vote};
+use tidemark_bucket::format::Manifest;
 use tidemark_bucket::{Error as BucketError, FileName, Nonce, ObjectKey, Prefix};
-use tidemark_places::Places;
 use tokio::time::timeout;
 
 use crate::store::{Action, Intercepted, Request};
@@ -189,7 +188,7 @@ async fn a_duplicate_in_another_spill_is_found_and_the_files_so_far_are_deleted(
 #[tokio::test]
 async fn a_database_that_is_in_use_or_has_rows_is_refused() {
     let (used, loaded) = (TestDb::new().await, TestDb::new().await);
-    Places::from(&used.bucket).open_manifest().await.unwrap();
+    used.bucket.open_manifest().await.unwrap();
     loaded.import(&lines(10).concat(), &low_memory()).await.unwrap();
     for (db, has_rows) in [(used, false), (loaded, true)] {
         let before = db.bytes(ObjectKey::Manifest).await;
@@ -208,7 +207,7 @@ async fn a_replica_that_starts_midway_wins() {
     let bucket = db.bucket.clone();
     let hook = StageHook::with(async move |name| {
         if name == "storing" {
-            Places::from(&bucket).open_manifest().await.unwrap();
+            bucket.open_manifest().await.unwrap();
         }
     });
     let input = Cursor::new(lines(5000).concat());
@@ -270,18 +269,12 @@ async fn a_claim_that_collides_with_itself_is_a_success() {
     assert_eq!(db.bucket.manifest().await.unwrap().value.epoch, 1);
 }
 
-/// The manifest that a PUT of `body` would make the database's.
-fn proposed(body: &[u8]) -> Option<Arc<Manifest>> {
-    let accepted = Vote::decode(ObjectKey::Vote(0), body).ok().and_then(|it| it.accepted);
-    accepted.map(|(_, manifest)| manifest).or_else(|| Manifest::decode(body).ok().map(Arc::new))
-}
-
 /// A database whose store rejects the first `count` swaps of the manifest that `chosen` picks.
 async fn rejecting(count: u32, chosen: fn(&Manifest) -> bool) -> TestDb {
     let rejected = AtomicU32::new(0);
     let store = Intercepted::new(move |request| match request {
         Request::Put(body)
-            if proposed(&body).is_some_and(|manifest| chosen(&manifest))
+            if Manifest::decode(&body).is_ok_and(|manifest| chosen(&manifest))
                 && rejected.fetch_add(1, Ordering::Relaxed) < count =>
         {
             ready(Action::Reject)

@@ -175,13 +175,7 @@ async fn repairing_a_log_does_not_seal_over_a_lost_last_tide() {
     db.push_behind(1, 1, vec![incr("later", 1)]).await;
     db.lose(&[last, segment]).await;
     assert!(matches!(db.repaired().await[..], [Remedy::Skip { .. }]));
-    if db.has_voter() {
-        // The repair has adopted the tide, as a takeover does.
-        assert_eq!(db.stored_manifest().await.terms.last().unwrap().first, db.header.tide + 1);
-        assert_eq!(db.bytes(db.header.id().copy_key()).await, original);
-    } else {
-        assert_eq!(db.bytes(last).await, original);
-    }
+    assert_eq!(db.bytes(last).await, original);
 }
 
 #[tokio::test]
@@ -251,7 +245,7 @@ async fn lose_end_of_term(db: &mut TestDb) -> [ObjectKey; 2] {
 async fn the_tides_after_lost_ones_are_kept_although_the_seal_between_is_lost() {
     let mut db = TestDb::in_use().await;
     lose_end_of_term(&mut db).await;
-    assert_eq!(db.repaired().await, db.rebuild_and_reseal());
+    assert_eq!(db.repaired().await, [Remedy::Rebuild]);
     assert!(db.export().await.unwrap() == db.expected());
 }
 
@@ -500,10 +494,7 @@ async fn tides_and_logs_of_another_chain_are_named_and_deleted() {
     let lost = [other.tide().await, other.take_over().await];
     let log = other.admit("london-3");
     let tide = other.tide().await;
-    let copy = other.copy(tide).await;
-    let mut foreign = vec![tide, copy, other.push(log, vec![incr("a", 1)]).await];
-    // A twin is named and deleted with its slot.
-    foreign.retain(|key| key.original() == *key);
+    let foreign = [tide, other.copy(tide).await, other.push(log, vec![incr("a", 1)]).await];
     other.lose(&lost).await;
     db.take_over().await;
     db.tide().await;
@@ -511,15 +502,8 @@ async fn tides_and_logs_of_another_chain_are_named_and_deleted() {
     let rows = [row("a")].into();
     assert_eq!(
         db.repaired().await,
-        [Remedy::Discard {
-            objects: foreign.len(),
-            writes: 1,
-            rows,
-            has_snapshot: false,
-            marks: vec![]
-        }]
+        [Remedy::Discard { objects: 3, writes: 1, rows, has_snapshot: false, marks: vec![] }]
     );
-    assert_eq!(db.bucket.get(copy).await.unwrap(), None);
 }
 
 #[tokio::test(start_paused = true)]
@@ -581,8 +565,7 @@ async fn the_plan_shows_the_losses_behind_a_lost_manifest_and_a_lost_tide() {
     db.bucket = connect();
     let plan = repair(&db.bucket, false, Arc::new(())).await.unwrap();
     assert!(plan.iter().any(|it| it.to_string().contains("from sydney-2")), "{plan:?}");
-    // A voter's tide is adopted from its twin, which takes no remedy of its own.
-    assert_eq!(db.repaired().await.len(), if db.has_voter() { 2 } else { 3 });
+    assert_eq!(db.repaired().await.len(), 3);
 }
 
 #[tokio::test(start_paused = true)]
@@ -590,8 +573,7 @@ async fn a_loss_that_the_plan_could_not_show_is_left_for_another_run() {
     let mut db = TestDb::in_use().await;
     let log = db.admit("london-3");
     let tide = db.tide().await;
-    // A voter's twin would be read at once, so there the tide must be made again.
-    _ = if db.has_voter() { db.tide().await } else { db.copy(tide).await };
+    db.copy(tide).await;
     let segment = db.push(log, vec![incr("gone", 1)]).await;
     db.push(log, vec![incr("kept", 1)]).await;
     db.lose(&[segment, tide]).await;
@@ -637,15 +619,14 @@ async fn a_second_history_on_an_old_manifest_is_given_up_and_its_rows_are_named(
     for (second_tides, generations) in [(1, 0), (6, 0), (6, 1), (6, 2), (6, 9)] {
         let (mut db, connect) = with_manifest_copy().await;
         db.compact().await;
-        let (old, mut second) = (db.manifest_and_votes().await, db.clone());
+        let (old, mut second) = (db.bytes(ObjectKey::Manifest).await, db.clone());
         db.push(1, vec![incr("first", 1)]).await;
         for _ in 0..3 {
             db.tide().await;
         }
         db.compact().await;
-        db.put_back(old).await;
+        db.bucket.put(ObjectKey::Manifest, old).await.unwrap();
         (db.bucket, second.bucket) = (connect(), connect());
-        second.omits_copies = true;
         second.take_over().await;
         let log = second.admit("london-3");
         second.tide().await;
@@ -653,9 +634,9 @@ async fn a_second_history_on_an_old_manifest_is_given_up_and_its_rows_are_named(
         for _ in 0..second_tides {
             second.tide().await;
         }
-        for _ in 0..generations {
-            second.publish_without_copy(|same| same).await;
-        }
+        let mut manifest = Manifest::decode(&db.bytes(ObjectKey::Manifest).await).unwrap();
+        manifest.generation += generations;
+        db.bucket.put(ObjectKey::Manifest, manifest.encode()).await.unwrap();
 
         let done = repair(&db.bucket, true, Arc::new(())).await.unwrap();
         let Remedy::ResumeFirstHistory { rows, .. } = &done[0].remedy else { panic!("{done:?}") };
@@ -740,8 +721,9 @@ async fn a_lost_manifest_is_put_back_beside_what_an_earlier_database_left() {
 #[tokio::test]
 async fn a_seal_that_has_grown_is_told_from_a_tide_by_its_copy() {
     let mut db = TestDb::in_use().await;
-    let slot = db.take_over().await;
+    let slot @ ObjectKey::Tide(term, tide) = db.take_over().await else { unreachable!() };
     let original = db.bytes(slot).await;
+    db.bucket.put(ObjectKey::TideCopy(tide, term), original.clone()).await.unwrap();
     db.tide().await;
     db.bucket.put(slot, vec![0; 4096].into()).await.unwrap();
     assert_eq!(db.repaired().await, [Remedy::Reseal]);
@@ -753,20 +735,20 @@ async fn a_seal_that_has_grown_is_told_from_a_tide_by_its_copy() {
 async fn with_first_manifest_put_back(has_later_tide: bool) -> (TestDb, [ObjectKey; 2]) {
     let store = Arc::new(InMemory::new());
     let db = TestDb::on(store.clone()).await;
-    let first = db.manifest_and_votes().await;
+    let first = db.bytes(ObjectKey::Manifest).await;
     let mut db = db.filled().await;
     db.compact().await;
     if has_later_tide {
         db.tide().await;
     }
-    db.lose(&[ObjectKey::ManifestCopy(db.stored_manifest().await.copy_number())]).await;
+    db.lose(&[ObjectKey::ManifestCopy(db.bucket.manifest().await.unwrap().value.generation)]).await;
     let mut copies = Vec::new();
     for _ in 0..2 {
         let manifest = db.publish_without_copy(|same| same).await;
         db.bucket.store_manifest_copy(&manifest).await.unwrap();
-        copies.push(ObjectKey::ManifestCopy(manifest.copy_number()));
+        copies.push(ObjectKey::ManifestCopy(manifest.generation));
     }
-    db.put_back(first).await;
+    db.bucket.put(ObjectKey::Manifest, first).await.unwrap();
     db.bucket = Bucket::new(store, Env::system(1));
     (db, copies.try_into().unwrap())
 }

@@ -18,7 +18,7 @@ use crate::test_db::{TestDb, incr};
 async fn store_copy(db: &TestDb) -> ObjectKey {
     let manifest = db.bucket.manifest().await.unwrap().value;
     db.bucket.store_manifest_copy(&manifest).await.unwrap();
-    ObjectKey::ManifestCopy(manifest.copy_number())
+    ObjectKey::ManifestCopy(manifest.generation)
 }
 
 async fn passes(db: &TestDb) -> bool {
@@ -77,7 +77,7 @@ async fn an_import_says_if_it_cannot_store_the_copy_and_the_one_from_before_is_n
     let bucket = Bucket::new(Arc::new(failing.over(&store)), Env::system(2));
     let row = r#"{"table":"t","key":"k","counters":{"n":1}}"#.as_bytes();
     let imported = import(&bucket, row, None, &Default::default(), Arc::new(())).await.unwrap();
-    let copy = ObjectKey::ManifestCopy(db.bucket.manifest().await.unwrap().value.copy_number());
+    let copy = ObjectKey::ManifestCopy(db.bucket.manifest().await.unwrap().value.generation);
     assert_eq!(db.named().await, [copy]);
     assert!(imported.lacks_manifest_copy);
     assert_eq!(db.repaired().await, [Remedy::CopyManifest]);
@@ -89,10 +89,6 @@ async fn the_lost_copy_of_a_tide_is_named() {
     db.push(1, vec![incr("a", 1)]).await;
     let tide = db.tide().await;
     let copy = db.copy(tide).await;
-    // Until a later tide acknowledges it, the twin may never have been stored.
-    if db.has_voter() {
-        db.tide().await;
-    }
     db.lose(&[copy]).await;
     assert!(db.named().await.contains(&copy), "the copy is not named");
 }
@@ -103,14 +99,9 @@ async fn the_bad_copy_of_a_tide_or_of_a_seal_fails_verify_until_it_is_stored_aga
     let old_seal = db.take_over().await;
     db.tide().await;
     db.compact().await;
-    let slots = [old_seal, db.take_over().await, db.tide().await];
-    if db.has_voter() {
-        db.tide().await;
-    }
-    for slot in slots {
-        // With a voter all seals mean the same, and one may lie beside an adopted tide.
-        let other_seal = (!db.has_voter()).then(|| Some(Seal { successor: Nonce(9) }.encode(slot)));
-        for bad in [None, Some("damaged".into())].into_iter().chain(other_seal) {
+    for slot in [old_seal, db.take_over().await, db.tide().await] {
+        let other_seal = Seal { successor: Nonce(9) }.encode(slot);
+        for bad in [None, Some("damaged".into()), Some(other_seal)] {
             let copy = db.copy(slot).await;
             match bad {
                 Some(bytes) => db.bucket.put(copy, bytes).await.unwrap(),
@@ -129,8 +120,7 @@ async fn a_tide_with_a_seal_for_its_second_object_gets_a_copy() {
     let mut db = TestDb::in_use().await;
     let (slot, id) = (db.tide().await, db.header.id());
     db.tide().await;
-    db.bucket.put(db.copy_key(slot), Seal::FINAL.encode(slot)).await.unwrap();
-    db.bucket.put(id.copy_key(), "damaged".into()).await.unwrap();
+    db.bucket.put(id.copy_key(), Seal::FINAL.encode(slot)).await.unwrap();
     assert!(!passes(&db).await);
     assert!(db.repaired().await.contains(&Remedy::CopyTide));
     assert_eq!(db.bytes(id.copy_key()).await, db.bytes(slot).await);
@@ -159,7 +149,7 @@ async fn an_earlier_copy_is_not_enough_if_it_has_other_settings_or_lacks_its_nex
             let next = TideId { term: db.header.term, tide: old.header.tide + 1 };
             db.lose(&[next.key()]).await;
         }
-        let generation = db.bucket.manifest().await.unwrap().value.copy_number();
+        let generation = db.bucket.manifest().await.unwrap().value.generation;
         assert!(db.named().await.contains(&ObjectKey::ManifestCopy(generation)));
         assert!(db.repaired().await.contains(&Remedy::CopyManifest));
     }

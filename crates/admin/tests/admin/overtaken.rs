@@ -227,7 +227,9 @@ async fn check_late_mend(tide_delay: Duration) {
         }
         sleep(tide_delay).await;
         // The repair has ended the first gatherer's term.
-        db.follow_takeover().await;
+        let seal = ObjectKey::Tide(db.header.term, db.header.tide + 1);
+        db.header.lineage.push(db.header.id());
+        db.header.term = Seal::decode(seal, &db.bytes(seal).await).unwrap().successor;
         db.retire(1);
         db.tide().await;
     };

@@ -219,12 +219,7 @@ async fn a_seal_gets_its_successor_back_from_its_own_bytes_or_from_the_tides() {
     db.lose(&[db.copy(seal).await]).await;
     db.truncate(seal, 7).await;
     let plan = repair(&db.bucket, false, Arc::new(())).await.unwrap().remove(0);
-    // A voter's manifest names the successor.
-    let is_known = plan.remedy == Remedy::Reseal && db.has_voter();
-    assert!(
-        is_known || matches!(plan.remedy, Remedy::Truncate { .. }),
-        "its successor may yet resume"
-    );
+    assert!(matches!(plan.remedy, Remedy::Truncate { .. }), "its successor may yet resume");
 
     db.take_over().await;
     db.tide().await;
@@ -304,7 +299,7 @@ async fn the_mark_of_a_log_that_only_a_lost_history_admitted_is_deleted() {
 #[tokio::test(start_paused = true)]
 async fn the_mark_of_a_generation_that_only_a_lost_history_reached_is_deleted() {
     let db = TestDb::in_use().await;
-    let kept = db.bucket.manifest().await.unwrap().value.copy_number();
+    let kept = db.bucket.manifest().await.unwrap().value.generation;
     generation_marks::store(&db.bucket, 0, kept).await.unwrap();
     assert_eq!(db.named().await, []);
 

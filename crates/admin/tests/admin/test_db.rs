@@ -12,8 +12,8 @@ use tidemark_admin::repair::{Consent, Remedy, repair};
 use tidemark_admin::verify::Problem;
 use tidemark_admin::{Progress, Result, export, import, verify};
 use tidemark_bucket::format::{
-    Announcements, Ballot, Cut, Cuts, File, Intake, JoinRequest, Manifest, Owner, Run, Seal,
-    Segment, SendTiming, Settings, Term, Terms, TideEncoder, TideHeader, TideId, Vote,
+    Announcements, Cut, Cuts, File, Intake, JoinRequest, Manifest, Owner, Run, Seal, Segment,
+    SendTiming, Settings, TideEncoder, TideHeader, TideId,
 };
 use tidemark_bucket::sst::{KeyRange, SstOptions, SstWriter};
 use tidemark_bucket::{Bucket, Env, FileName, Nonce, ObjectKey, Prefix};
@@ -40,14 +40,10 @@ pub struct TestDb {
     cuts: Vec<Cut>,
     /// Whether tides have no cuts, as in format 4.
     pub omits_cuts: bool,
-    /// Whether a takeover stores no copy of its manifest.
-    pub omits_copies: bool,
     /// The slots whose copies survive their loss. See [`Self::copy`].
     spared: Arc<Mutex<BTreeSet<ObjectKey>>>,
     /// Every row, as of the last tide.
     rows: BTreeMap<RowKey, Row>,
-    /// The terms that the next takeover adds to, if the manifest lists any.
-    terms: Vec<Term>,
 }
 
 impl TestDb {
@@ -56,17 +52,8 @@ impl TestDb {
     }
 
     pub async fn on(store: Arc<dyn ObjectStore>) -> Self {
-        Self::beginning_with(store, Manifest::in_one_bucket).await
-    }
-
-    /// A database whose first manifest gets its places from `place`.
-    pub async fn beginning_with(
-        store: Arc<dyn ObjectStore>,
-        place: fn(Manifest) -> Manifest,
-    ) -> Self {
         let bucket = Bucket::new(store, Env::system(1));
-        let manifest =
-            place(Manifest::new(Nonce(bucket.env().random()), Nonce(2), Settings::default()));
+        let manifest = Manifest::new(Nonce(bucket.env().random()), Nonce(2), Settings::default());
         bucket.put(ObjectKey::Manifest, manifest.encode()).await.unwrap();
         let header = TideHeader::clone(&manifest.header);
         Self {
@@ -76,13 +63,11 @@ impl TestDb {
             dropped: Vec::new(),
             cuts: Vec::new(),
             omits_cuts: false,
-            omits_copies: false,
             pipelined: false,
             pushed: [].into(),
             waiting: vec![],
             spared: Arc::default(),
             rows: [].into(),
-            terms: manifest.terms.list,
         }
     }
 
@@ -220,38 +205,9 @@ impl TestDb {
         }
         self.header.term = Nonce(self.bucket.env().random());
         self.header.gatherer.name = "compactor-0".into();
-        let (id, first) = (self.header.term, self.header.tide + 1);
-        let seal = if self.has_voter() { Seal::FINAL } else { Seal { successor: id } };
-        self.bucket.put(key, seal.encode(key)).await.unwrap();
+        self.bucket.put(key, Seal { successor: self.header.term }.encode(key)).await.unwrap();
         self.store_copy(key).await;
-        if self.has_voter() {
-            self.terms.push(Term { id, first, version: 0, home: 0 });
-            let old = self.stored_manifest().await;
-            let terms = self.terms_after(&old.terms, 1);
-            self.choose(&Manifest { terms, ..old }, !self.omits_copies).await;
-        }
         key
-    }
-
-    /// This history's terms, `takeovers` after the `old` ones. A test may overrule another's term.
-    fn terms_after(&self, old: &Terms, takeovers: u64) -> Terms {
-        let overrules = old.last().is_some_and(|last| !self.terms.contains(last));
-        let skipped = if overrules { self.terms.len() as u64 } else { 0 };
-        Terms { takeovers: old.takeovers + takeovers + skipped, list: self.terms.clone() }
-    }
-
-    /// Goes on in the term that someone else has begun after the last tide.
-    pub async fn follow_takeover(&mut self) {
-        let seal = ObjectKey::Tide(self.header.term, self.header.tide + 1);
-        self.header.lineage.push(self.header.id());
-        self.terms = self.stored_manifest().await.terms.list;
-        let named = Seal::decode(seal, &self.bytes(seal).await).unwrap().successor;
-        self.header.term = self.terms.last().map_or(named, |it| it.id);
-    }
-
-    /// The remedies for lost tides and a lost seal among them. A voter's seals are stored again apart.
-    pub fn rebuild_and_reseal(&self) -> Vec<Remedy> {
-        [Remedy::Rebuild].into_iter().chain(self.has_voter().then_some(Remedy::Reseal)).collect()
     }
 
     /// Rewrites the snapshot as one file with small blocks, and sweeps at once.
@@ -267,17 +223,8 @@ impl TestDb {
         let runs = vec![Run { span, tidemark: 1, keys: KeyRange::ALL, files: vec![file] }];
         let compactor = "compactor-0".into();
         self.cuts.clear();
-        let terms = self.terms_after(&self.stored_manifest().await.terms, 0);
-        self.publish(|old| Manifest {
-            opened: true,
-            epoch: 1,
-            compactor,
-            header,
-            runs,
-            terms,
-            ..old
-        })
-        .await;
+        self.publish(|old| Manifest { opened: true, epoch: 1, compactor, header, runs, ..old })
+            .await;
         for folder in [Prefix::Snapshots, Prefix::Tides, Prefix::Logs] {
             for object in self.bucket.list(folder, usize::MAX).await.unwrap() {
                 if object.size > Seal::SIZE && !name.keys().contains(&object.key) {
@@ -289,8 +236,9 @@ impl TestDb {
 
     /// Swaps the manifest without checking its invariants, so that a test can break them.
     pub async fn publish(&self, change: impl FnOnce(Manifest) -> Manifest) {
-        let old = self.stored_manifest().await;
-        self.choose(&Manifest { generation: old.generation + 1, ..change(old) }, true).await;
+        let new = self.publish_without_copy(change).await;
+        self.bucket.put(ObjectKey::ManifestCopy(new.generation), new.encode()).await.unwrap();
+        self.lose(&[ObjectKey::ManifestCopy(new.generation - 1)]).await;
     }
 
     /// The same, as by a process that dies before it stores the copy.
@@ -298,60 +246,11 @@ impl TestDb {
         &self,
         change: impl FnOnce(Manifest) -> Manifest,
     ) -> Manifest {
-        let old = self.stored_manifest().await;
-        let new = Manifest { generation: old.generation + 1, ..change(old) };
-        self.choose(&new, false).await;
+        let old = self.bucket.manifest().await.unwrap();
+        let generation = old.value.generation + 1;
+        let new = Manifest { generation, ..change(Manifest::clone(&old.value)) };
+        self.bucket.swap(ObjectKey::Manifest, new.encode(), &old.revision).await.unwrap().unwrap();
         new
-    }
-
-    async fn choose(&self, new: &Manifest, stores_copy: bool) {
-        let before = self.stored_manifest().await.copy_number();
-        let number = new.copy_number();
-        if new.places.is_quorum() {
-            let (key, ballot) =
-                (ObjectKey::Vote(0), Ballot { round: 10_000 * number, ..Ballot::default() });
-            let vote = Vote { promised: ballot, accepted: Some((ballot, new.clone().into())) };
-            for at in key.with_twin() {
-                self.bucket.put(at, vote.encode(key)).await.unwrap();
-            }
-        }
-        self.bucket.put(ObjectKey::Manifest, new.encode()).await.unwrap();
-        if stores_copy {
-            self.bucket.put(ObjectKey::ManifestCopy(number), new.encode()).await.unwrap();
-            self.lose(&[ObjectKey::ManifestCopy(before)]).await;
-        }
-    }
-
-    pub async fn stored_manifest(&self) -> Manifest {
-        Manifest::decode(&self.bytes(ObjectKey::Manifest).await).unwrap()
-    }
-
-    /// The objects that decide the manifest, so that a test can put them back.
-    pub async fn manifest_and_votes(&self) -> Vec<(ObjectKey, Option<Bytes>)> {
-        let mut objects = Vec::new();
-        for key in [ObjectKey::Manifest].into_iter().chain(ObjectKey::Vote(0).with_twin()) {
-            objects.push((key, self.bucket.get(key).await.unwrap()));
-        }
-        objects
-    }
-
-    pub async fn put_back(&self, objects: Vec<(ObjectKey, Option<Bytes>)>) {
-        for (key, bytes) in objects {
-            match bytes {
-                Some(bytes) => self.bucket.put(key, bytes).await.unwrap(),
-                None => self.bucket.delete(&[key]).await.unwrap(),
-            }
-        }
-    }
-
-    pub fn has_voter(&self) -> bool {
-        !self.terms.is_empty()
-    }
-
-    /// The key of the second object of a tide or a seal.
-    pub fn copy_key(&self, slot: ObjectKey) -> ObjectKey {
-        let ObjectKey::Tide(term, tide) = slot else { panic!("{slot} is not a tide") };
-        if self.has_voter() { slot.with_twin()[1] } else { ObjectKey::TideCopy(tide, term) }
     }
 
     pub async fn files(&self) -> Vec<File> {
@@ -387,14 +286,17 @@ impl TestDb {
     }
 
     async fn lose_copy(&self, key: ObjectKey) {
-        if matches!(key, ObjectKey::Tide(..)) && !self.spared.lock().contains(&key) {
-            self.bucket.delete(&[self.copy_key(key)]).await.unwrap();
+        if let ObjectKey::Tide(term, tide) = key
+            && !self.spared.lock().contains(&key)
+        {
+            self.bucket.delete(&[ObjectKey::TideCopy(tide, term)]).await.unwrap();
         }
     }
 
     pub async fn store_copy(&self, key: ObjectKey) -> ObjectKey {
-        self.bucket.put(self.copy_key(key), self.bytes(key).await).await.unwrap();
-        self.copy_key(key)
+        let ObjectKey::Tide(term, tide) = key else { panic!("{key} is not a tide") };
+        self.bucket.put(ObjectKey::TideCopy(tide, term), self.bytes(key).await).await.unwrap();
+        ObjectKey::TideCopy(tide, term)
     }
 
     pub async fn lose(&self, keys: &[ObjectKey]) {

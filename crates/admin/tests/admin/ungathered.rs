@@ -265,11 +265,7 @@ async fn a_lost_seal_before_later_tides_fails_the_export() {
     let seal = db.take_over().await;
     db.tide().await;
     db.lose(&[seal]).await;
-    match db.has_voter() {
-        // The manifest says where the term has ended.
-        true => assert!(db.export().await.unwrap() == db.expected()),
-        false => assert_fails_at(&db, seal).await,
-    }
+    assert_fails_at(&db, seal).await;
 }
 
 #[tokio::test]
@@ -293,11 +289,11 @@ async fn tides_behind_a_slot_that_was_never_filled_do_not_fail_the_export() {
 async fn a_manifest_that_is_older_than_its_copy_fails_the_export() {
     let store = Arc::new(InMemory::new());
     let mut db = TestDb::on(store.clone()).await;
-    let old = db.manifest_and_votes().await;
+    let old = db.bytes(ObjectKey::Manifest).await;
     db = db.filled().await;
     db.compact().await;
     db.bucket.store_manifest_copy(&db.bucket.manifest().await.unwrap().value).await.unwrap();
-    db.put_back(old).await;
+    db.bucket.put(ObjectKey::Manifest, old).await.unwrap();
     db.bucket = Bucket::new(store, Env::system(1));
     assert_fails_at(&db, ObjectKey::Manifest).await;
 }

@@ -7,7 +7,7 @@ use tidemark_admin::Error;
 use tidemark_admin::upgrade::{accept_manifest_from_before_upgrade, migrate};
 use tidemark_bucket::format::{Features, Manifest, Seal, Segment, TideId};
 use tidemark_bucket::timing::MAX_TIDES_IN_FLIGHT;
-use tidemark_bucket::{Bucket, Env, Nonce, ObjectKey, Prefix};
+use tidemark_bucket::{Bucket, Env, ObjectKey, Prefix};
 use tidemark_crdt::Position;
 
 use crate::test_db::{TestDb, incr};
@@ -17,12 +17,8 @@ const OLD: Features = Features::FORMAT_4;
 /// A database whose processes have format 4, and a way to connect to it. Log 1 has one segment that
 /// no tide includes.
 async fn old_database() -> (TestDb, impl Fn() -> Bucket) {
-    with_old_processes(|it| it).await
-}
-
-async fn with_old_processes(place: fn(Manifest) -> Manifest) -> (TestDb, impl Fn() -> Bucket) {
     let store = Arc::new(InMemory::new());
-    let mut db = TestDb::beginning_with(store.clone(), place).await.filled().await;
+    let mut db = TestDb::on(store.clone()).await.filled().await;
     db.header.gatherer.understands = OLD;
     db.header.owners.values_mut().for_each(|owner| owner.join.understands = OLD);
     db.tide().await;
@@ -73,9 +69,8 @@ async fn an_upgrade_seals_every_slot_that_an_old_process_could_fill_and_a_second
 
 #[tokio::test]
 async fn an_upgrade_that_is_finished_beside_new_processes_seals_only_the_old_logs() {
-    let (mut db, connect) = with_old_processes(Manifest::in_one_bucket).await;
-    let features = Manifest::new(Nonce(0), Nonce(0), Default::default()).in_one_bucket().features;
-    db.publish(|old| Manifest { features, ..old }).await;
+    let (mut db, connect) = old_database().await;
+    db.publish(|old| Manifest { features: Features::usual(), ..old }).await;
     db.take_over().await;
     db.header.gatherer.understands = Features::known();
     let new_log = db.admit("london-3");

@@ -24,7 +24,7 @@ async fn a_flipped_bit_or_a_truncation_in_any_object_is_named() {
     for folder in [Prefix::Snapshots, Prefix::Tides, Prefix::Logs, Prefix::Joins, Prefix::Copies] {
         keys.extend(db.bucket.list(folder, usize::MAX).await.unwrap().iter().map(|o| o.key));
     }
-    assert_eq!(keys.len(), if db.has_voter() { 17 } else { 15 });
+    assert_eq!(keys.len(), 15);
     for key in keys {
         let whole = db.bytes(key).await;
         for at in [0, 5, whole.len() / 2, whole.len() - 1] {
@@ -64,10 +64,6 @@ async fn a_gap_that_a_crash_can_leave_is_no_damage() {
     db.push_behind(1, 1, vec![incr("b", 1)]).await;
     db.tide().await;
     db.bucket.delete(&never_landed).await.unwrap();
-    // A tide in its twin would count, and no gatherer includes a segment that has not landed.
-    if db.has_voter() {
-        db.lose(&never_landed).await;
-    }
     assert_eq!(db.problems().await, []);
 }
 

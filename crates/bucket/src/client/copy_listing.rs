@@ -101,7 +101,7 @@ impl Bucket {
         let (known, _) = self.known_manifest().expect("the manifest has been read");
         let patient = &self.persistent();
         let is_superseded = async { Ok(is_opened && patient.may_be_old(&known).await?) };
-        if futures::try_join!(patient.has_recent_copy(known.copy_number()), is_superseded)?
+        if futures::try_join!(patient.has_recent_copy(known.generation), is_superseded)?
             == (true, false)
         {
             if let Some(now) = &mut *self.database.pending_listing.state.lock()
@@ -112,7 +112,7 @@ impl Bucket {
             return Ok(());
         }
         // A process that has swapped the manifest since has confirmed it.
-        if self.read_manifest().await?.value.copy_number() > known.copy_number() {
+        if self.read_manifest().await?.value.generation > known.generation {
             return Ok(());
         }
         // Nothing else lists in a command, before the manifest is opened, or while the store throttles.
@@ -126,7 +126,7 @@ impl Bucket {
     }
 
     async fn may_be_old(&self, manifest: &Manifest) -> Result<bool> {
-        let has_later_mark = generation_marks::show_later(self, manifest.copy_number());
+        let has_later_mark = generation_marks::show_later(self, manifest.generation);
         let signs = futures::try_join!(has_later_mark, Box::pin(self.lacks_tides_at(manifest)))?;
         Ok(signs != (false, false))
     }
@@ -138,20 +138,10 @@ impl Bucket {
         let is_tide = |size| !may_be_seal(size);
         // The tide with which `init` or `restore` begins a database is never stored.
         if manifest.header.lineage.is_empty()
-            || manifest.places.quorum.len() > 1
+            || manifest.places.is_quorum()
             || self.head(last.key()).await?.is_some_and(is_tide)
         {
             return Ok(false);
-        }
-        if let Some(term) = manifest.terms.holding(last.tide + 1) {
-            let next = TideId { term: term.id, tide: last.tide + 1 };
-            // A tide that a takeover has adopted may be left only as its copy.
-            for key in [next.key(), next.copy_key(), last.copy_key()] {
-                if self.head(key).await?.is_some_and(is_tide) {
-                    return Ok(false);
-                }
-            }
-            return Ok(true);
         }
         let (mut next, mut terms) = (TideId { tide: last.tide + 1, ..last }, Vec::new());
         while !terms.contains(&next.term) {

@@ -19,7 +19,7 @@ use super::class::RequestClass;
 use super::copy_listing::PendingListing;
 use super::manifest_copy::{Pointer, Trust};
 use super::twins::SuspectFiles;
-use crate::format::{Features, Manifest, VERSION};
+use crate::format::{Manifest, VERSION};
 use crate::{Bucket, Error, Nonce, ObjectKey, Prefix, Result, Versioned};
 
 /// What a process knows about its database. Clients with separate connections can share it.
@@ -28,8 +28,6 @@ pub(super) struct Database {
     pub id: OnceLock<Nonce>,
     /// The newest manifest known, and when the manifest was last read.
     pub manifest: Mutex<Option<(Versioned<Arc<Manifest>>, Instant)>>,
-    /// The newest manifest that has been seen under the home's manifest key. A later one may be chosen.
-    pub published: Mutex<Option<Versioned<Arc<Manifest>>>>,
     /// Whether a swap of the manifest has failed since it was last read in full.
     pub has_swap_failed: AtomicBool,
     /// Whether the latest tide said that the store is throttling the fleet.
@@ -88,15 +86,9 @@ impl Bucket {
     /// Fails if this client may not use the database of `manifest`, because of its format.
     pub(super) fn check_format(&self, manifest: &Manifest) -> Result<()> {
         // One place alone may lack anything.
-        if !manifest.places.has_home() && self.register.is_none() {
+        if manifest.places.is_quorum() && self.register.is_none() {
             let why =
                 "this database's places are a quorum, which this command does not support yet";
-            return Err(Error::Incompatible(why.into()));
-        }
-        let is_unfinished =
-            manifest.features.contains(Features::QUORUM) && !manifest.places.is_quorum();
-        if is_unfinished && !self.database.accepts_earlier_formats.load(Ordering::Relaxed) {
-            let why = "this database's upgrade has not ended; run `tidemark upgrade` again";
             return Err(Error::Incompatible(why.into()));
         }
         match manifest.features.earlier_format() {

@@ -17,7 +17,6 @@ pub(super) struct KnownPlaces {
     /// One more than the version of a quorum's list, or else zero.
     quorum: AtomicU64,
     was_home: AtomicBool,
-    has_several_voters: AtomicBool,
     changed: Notify,
 }
 
@@ -49,21 +48,6 @@ impl Bucket {
         self.quorum_version().and(self.register.as_deref())
     }
 
-    /// The register, once the database is known to have several voters. Until then, one bucket's
-    /// manifest key says what has been published.
-    pub(super) fn register_of_several(&self) -> Option<&dyn Register> {
-        self.register().filter(|_| self.has_several_voters())
-    }
-
-    /// Whether the database is known to have exactly one voter.
-    pub(super) fn has_one_voter(&self) -> bool {
-        self.quorum_version().is_some() && !self.has_several_voters()
-    }
-
-    fn has_several_voters(&self) -> bool {
-        self.database.known_places.has_several_voters.load(Ordering::Acquire)
-    }
-
     /// Replaces the newest known manifest with the one that `choose` picks, given that one.
     pub(super) fn update_known<E>(
         &self,
@@ -73,11 +57,10 @@ impl Bucket {
         let newest = choose(&known)?;
         let list = &newest.value.places;
         let has_changed = known.as_ref().is_none_or(|(old, _)| old.value.places != *list);
-        watched.has_several_voters.store(list.quorum.len() > 1, Ordering::Release);
         if list.is_quorum() {
             watched.quorum.store(u64::from(list.version) + 1, Ordering::Release);
         }
-        watched.was_home.fetch_or(list.has_home(), Ordering::Relaxed);
+        watched.was_home.fetch_or(!list.is_quorum(), Ordering::Relaxed);
         let wakes = has_changed && list.is_quorum();
         *known = Some((newest, Instant::now()));
         drop(known);

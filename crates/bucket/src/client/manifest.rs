@@ -22,7 +22,7 @@ impl Bucket {
     /// Fails with [`Error::Diverged`] if it does not follow from one that was read before, or
     /// is found to be older than one of its copies.
     pub fn manifest(&self) -> BoxFuture<'_, Result<Versioned<Arc<Manifest>>>> {
-        match self.register_of_several() {
+        match self.register() {
             Some(register) => Box::pin(self.read_register(register)),
             None => Box::pin(self.read_checked_manifest()),
         }
@@ -54,9 +54,9 @@ impl Bucket {
 
     async fn fetch_manifest(&self) -> Result<Versioned<Arc<Manifest>>> {
         // Taken before the request is sent, so a correct store cannot answer with an older one.
-        let known = self.database.published.lock().clone();
+        let known = self.database.manifest.lock().as_ref().map(|(known, _)| known.clone());
         // The home has become one place of a quorum, and may be behind.
-        if let Some(register) = self.register_of_several() {
+        if let Some(register) = self.register() {
             return self.read_register(register).await;
         }
         let if_none_match = known.as_ref().and_then(|known| known.revision.0.e_tag.clone());
@@ -90,33 +90,22 @@ impl Bucket {
             (_, Some(_)) => return Err(Error::Diverged("its manifest is gone".into())),
             (_, None) => return Err(Error::NoDatabase),
         };
-        self.remember_manifest(&manifest)?;
-        match self.register_of_several() {
+        self.remember_manifest(&manifest);
+        match self.register() {
             Some(register) => self.read_register(register).await,
-            None if self.has_one_voter() => self.newest_known(),
             None => Ok(manifest),
         }
     }
 
-    /// Notes that the home's manifest key has held `manifest`.
-    pub(super) fn remember_manifest(&self, manifest: &Versioned<Arc<Manifest>>) -> Result<()> {
+    fn remember_manifest(&self, manifest: &Versioned<Arc<Manifest>>) {
         manifest.value.places.home.iter().for_each(|home| self.label_metrics(&home.name));
-        let is_later = |it: &Versioned<Arc<Manifest>>| it.value.rank() > manifest.value.rank();
-        {
-            let mut published = self.database.published.lock();
-            if !published.as_ref().is_some_and(is_later) {
-                *published = Some(manifest.clone());
-            }
-        }
-        if self.has_one_voter() {
-            return self.learn_manifest(&manifest.value);
-        }
+        let generation = manifest.value.generation;
         self.update_known(|known| match known {
-            Some((known, _)) if is_later(known) || known.value.places.is_quorum() => Err(()),
+            Some((known, _)) if known.value.generation > generation => Err(()),
+            Some((known, _)) if known.value.places.is_quorum() => Err(()),
             _ => Ok(manifest.clone()),
         })
         .ok();
-        Ok(())
     }
 
     /// Publishes `new`, as the generation after `old`, if `old` is still the manifest. Takeovers
@@ -126,34 +115,18 @@ impl Bucket {
     pub async fn swap_manifest(
         &self,
         old: &Versioned<Arc<Manifest>>,
-        new: Manifest,
-    ) -> Result<Option<Versioned<Arc<Manifest>>>> {
-        self.swap_manifest_if(old, new, Box::pin(async { Ok(()) })).await
-    }
-
-    /// The same, if `check` passes. With voters it runs after the promise, so a rollback to before the
-    /// check makes the swap fail (rule X4d).
-    pub async fn swap_manifest_if(
-        &self,
-        old: &Versioned<Arc<Manifest>>,
         mut new: Manifest,
-        check: BoxFuture<'_, Result<()>>,
     ) -> Result<Option<Versioned<Arc<Manifest>>>> {
         new.generation = old.value.generation + 1;
         invariants::check_manifest(&new).expect("a new manifest must be valid");
         if let Some(register) = self.register() {
-            let chosen = register.swap(self, new, check).await?;
+            let chosen = register.swap(self, new).await?;
             return Ok(chosen.map(|value| Versioned { value, revision: Revision::NONE }));
         }
-        if old.value.places.is_quorum() {
-            let why = "only its voters may change this manifest; use the database's `Places`";
-            return Err(Error::Misconfigured(why.into()));
-        }
-        check.await?;
         Box::pin(self.check_copies_before_swap()).await?;
         let revision = self.swap_checked(new.encode(), &old.revision).await?;
         let published = revision.map(|revision| Versioned { value: Arc::new(new), revision });
-        published.iter().try_for_each(|it| self.remember_manifest(it)).map(|()| published)
+        Ok(published.inspect(|published| self.remember_manifest(published)))
     }
 
     /// Makes sure that the manifest's revision changes during this call, so that every swap which has
@@ -189,7 +162,7 @@ impl Bucket {
     /// Fails if this process cannot swap the manifest. At most the manifest's revision changes.
     pub async fn rehearse_takeover(&self) -> Result<()> {
         // A promise would delay the swaps of others.
-        if self.register_of_several().is_some() {
+        if self.register().is_some() {
             return self.manifest().await.map(drop);
         }
         self.mark(&self.checked_manifest().await?, Nonce(self.env().random())).await.map(drop)
@@ -210,23 +183,22 @@ impl Bucket {
         old: &Versioned<Arc<Manifest>>,
         term: Nonce,
     ) -> Result<Option<Versioned<Arc<Manifest>>>> {
-        if !old.value.places.has_home() {
+        if old.value.places.is_quorum() {
             return Ok(None);
         }
         let bytes = old.value.encode_marked(term);
         let revision = self.swap_checked(bytes, &old.revision).await?;
         let marked = revision.map(|revision| Versioned { revision, value: old.value.clone() });
-        marked.iter().try_for_each(|it| self.remember_manifest(it)).map(|()| marked)
+        Ok(marked.inspect(|marked| self.remember_manifest(marked)))
     }
 
-    /// The newest manifest that this process has seen published at home, after a look for a newer copy.
-    pub async fn checked_manifest(&self) -> Result<Versioned<Arc<Manifest>>> {
-        if self.database.published.lock().is_none() {
+    /// The newest manifest that this process knows, after a look for a newer copy.
+    async fn checked_manifest(&self) -> Result<Versioned<Arc<Manifest>>> {
+        if self.known_manifest().is_none() {
             self.manifest().await?;
         }
         Box::pin(self.check_copies_before_swap()).await?;
-        let moved = || Error::Unreachable("the database has become a quorum".into());
-        self.database.published.lock().clone().ok_or_else(moved)
+        Ok(self.database.manifest.lock().as_ref().expect("it has been read").0.clone())
     }
 
     /// Every swap is sent from here, after [`Self::check_copies_before_swap`]. One that built on an
@@ -253,7 +225,7 @@ impl Bucket {
     }
 
     async fn mark_opened(&self) -> Result<Versioned<Arc<Manifest>>> {
-        let first = match self.register_of_several() {
+        let first = match self.register() {
             Some(_) => self.manifest().await?,
             None => self.read_manifest().await?,
         };

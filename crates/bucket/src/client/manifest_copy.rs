@@ -5,7 +5,7 @@
 //! was seen is at least as new, unless it has gone back. A process that believed such a manifest
 //! would begin a second history, and its sweeper would delete the files of the first.
 //!
-//! A quorum of three has no such copies, since its other places serve.
+//! A quorum has no such copies, since its other places serve.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -53,19 +53,12 @@ impl Bucket {
     ///
     /// Fails with [`Error::Diverged`] if another manifest of that generation has a copy.
     pub async fn store_manifest_copy(&self, manifest: &Manifest) -> Result<()> {
-        if manifest.places.quorum.len() > 1 {
-            return Ok(());
-        }
-        // The caller may know only that it is chosen.
-        if self.has_one_voter() {
-            Box::pin(self.publish_at_home(manifest)).await?;
-        }
-        self.store_copy_at_home(manifest).await
+        if manifest.places.is_quorum() { Ok(()) } else { self.store_copy_at_home(manifest).await }
     }
 
     /// The same, also for the manifest with which a home becomes one place of a quorum.
     pub async fn store_copy_at_home(&self, manifest: &Manifest) -> Result<()> {
-        let (key, bytes) = (ObjectKey::ManifestCopy(manifest.copy_number()), manifest.encode());
+        let (key, bytes) = (ObjectKey::ManifestCopy(manifest.generation), manifest.encode());
         let store_copy = async {
             if !self.create(key, bytes.clone()).await? && !self.has_intact_copy(manifest).await? {
                 self.put(key, bytes).await?;
@@ -80,7 +73,7 @@ impl Bucket {
     /// since one that landed late would otherwise hide the newest copy.
     async fn raise_pointer(&self, manifest: &Manifest) -> Result<()> {
         let key = ObjectKey::NewestCopy;
-        let signal = Signal(manifest.copy_number().try_into().unwrap_or(u32::MAX));
+        let signal = Signal(manifest.generation.try_into().unwrap_or(u32::MAX));
         let generation = u64::from(signal.0);
         for _ in 0..MAX_POINTER_ATTEMPTS {
             let known = self.database.pointer.lock().take();
@@ -139,7 +132,7 @@ impl Bucket {
         }
         // The check passes if the newest manifest is right. `repair` may have replaced this one.
         let known = self.database.manifest.lock().as_ref().map(|(known, _)| known.clone());
-        Ok(known.filter(|it| it.value.rank() > manifest.value.rank()).unwrap_or(manifest))
+        Ok(known.filter(|it| it.value.generation > manifest.value.generation).unwrap_or(manifest))
     }
 
     /// A command may read an old manifest, and a running process may never have seen the newer one.
@@ -153,16 +146,6 @@ impl Bucket {
         let checked_at = *self.database.pointer_checked_at.lock();
         let is_checked = checked_at.is_some_and(|at| at.elapsed() < MAX_CHECK_AGE);
         if is_checked || self.is_check_due() { Ok(()) } else { self.check_copies(ready(())).await }
-    }
-
-    /// Halts the process if a sole voter's manifest has gone back together with its votes. A promise must
-    /// wait for this. It sends no request if it has just been done.
-    pub async fn check_before_promise(&self) -> Result<()> {
-        if self.has_one_voter() {
-            Box::pin(self.check_copies_before_swap()).await?;
-            Box::pin(self.confirm_before_swap()).await?;
-        }
-        Ok(())
     }
 
     /// Makes the check that is due after a start or a pause, and waits for what it has requested.
@@ -220,9 +203,7 @@ impl Bucket {
     /// Returns `Ok` once a listing has shown this process that no copy is newer than the manifest,
     /// and the manifest's own copy is not of another. Nothing may be swept before that.
     pub async fn require_listed_copies(&self) -> Result<()> {
-        if self.register_of_several().is_none()
-            && !self.database.has_listed_copies.load(Ordering::Relaxed)
-        {
+        if self.register().is_none() && !self.database.has_listed_copies.load(Ordering::Relaxed) {
             let (known, _) = self.known_manifest().expect("the manifest has been opened");
             futures::try_join!(self.list_manifest_copies(), self.has_intact_copy(&known))?;
             self.database.has_listed_copies.store(true, Ordering::Relaxed);
@@ -257,11 +238,11 @@ impl Bucket {
     /// Checks the manifest against the copy that [`ObjectKey::NewestCopy`] has `named`, if that is
     /// newer than `known`. Returns `false` if the pointer is of no use. Only a copy is evidence.
     async fn check_named_copy(&self, known: &Manifest, named: u64) -> Result<bool> {
-        if named <= known.copy_number() || self.has_reached(named).await? {
+        if named <= known.generation || self.has_reached(named).await? {
             return Ok(true);
         }
         // The pointer and the copy are sent together, and their sender may have died in between.
-        for generation in (known.copy_number() + 1..=named).rev().take(2) {
+        for generation in (known.generation + 1..=named).rev().take(2) {
             if self.head(ObjectKey::ManifestCopy(generation)).await?.is_some() {
                 return self.check_has_reached(generation).await.map(|()| true);
             }
@@ -271,8 +252,8 @@ impl Bucket {
 
     /// Whether the manifest has reached `generation`. Reads it unless that is already known.
     async fn has_reached(&self, generation: u64) -> Result<bool> {
-        let known = self.known_manifest().map_or(0, |(known, _)| known.copy_number());
-        Ok(known >= generation || self.read_manifest().await?.value.copy_number() >= generation)
+        let known = self.known_manifest().map_or(0, |(known, _)| known.generation);
+        Ok(known >= generation || self.read_manifest().await?.value.generation >= generation)
     }
 
     /// Halts the process if the manifest is older than `generation`, whose copy has been seen.
@@ -285,10 +266,10 @@ impl Bucket {
 
     /// Whether `manifest` has an intact copy. Halts the process if that is of another manifest.
     async fn has_intact_copy(&self, manifest: &Manifest) -> Result<bool> {
-        let key = ObjectKey::ManifestCopy(manifest.copy_number());
+        let key = ObjectKey::ManifestCopy(manifest.generation);
         match read_confirmed(self, key, |bytes| Manifest::decode(&bytes)).await {
             Ok(Some((copy, _))) if copy.is_same_snapshot(manifest) => Ok(true),
-            Ok(Some(_)) => Err(self.halt_at_copy(manifest.copy_number(), "is of another manifest")),
+            Ok(Some(_)) => Err(self.halt_at_copy(manifest.generation, "is of another manifest")),
             Ok(None) | Err(Error::Corrupt { .. }) => Ok(false),
             Err(error) => Err(error),
         }
@@ -375,7 +356,7 @@ mod tests {
             let manifest = bucket.manifest().await.unwrap().value;
             bucket.store_manifest_copy(&manifest).await.unwrap();
             let pointer = bucket.read_pointer().await.unwrap().unwrap();
-            assert_eq!(pointer.value, Some(manifest.copy_number()));
+            assert_eq!(pointer.value, Some(manifest.generation));
         }
     }
 }

@@ -2,11 +2,8 @@
 //!
 //! A [`Register`] chooses each manifest, and then *publishes* it under every place's manifest key.
 //! Whatever a place has there is true, but it may be old.
-//!
-//! A sole voter has missed none. If its manifest goes back or is lost, its processes halt (rule X5).
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -28,12 +25,11 @@ pub trait Register: Send + Sync {
     fn read<'a>(&'a self, caller: &'a Bucket) -> BoxFuture<'a, Result<()>>;
     /// Halts the process if the votes are older than a manifest that it knows.
     fn check_votes<'a>(&'a self, caller: &'a Bucket) -> BoxFuture<'a, Result<()>>;
-    /// See [`Bucket::swap_manifest_if`]. `new` replaces the generation before its own.
+    /// See [`Bucket::swap_manifest`]. `new` replaces the generation before its own.
     fn swap<'a>(
         &'a self,
         caller: &'a Bucket,
         new: Manifest,
-        check: BoxFuture<'a, Result<()>>,
     ) -> BoxFuture<'a, Result<Option<Arc<Manifest>>>>;
 }
 
@@ -59,17 +55,11 @@ impl Bucket {
 
     /// The manifest that this one place has, unless it is missing or damaged.
     pub async fn published_manifest(&self) -> Result<Option<Arc<Manifest>>> {
-        if self.has_one_voter() {
-            return Ok(Some(self.manifest().await?.value));
-        }
         Ok(self.read_published().await?.and_then(|held| held.value))
     }
 
     /// Makes this place have the chosen `manifest`, or a later one.
     pub async fn publish_manifest(&self, manifest: &Arc<Manifest>) -> Result<()> {
-        if self.has_one_voter() {
-            return Box::pin(self.publish_at_home(manifest)).await;
-        }
         let is_behind = |it: &Held| it.value.as_ref().is_none_or(|it| it.rank() < manifest.rank());
         let (rank_of, mut outbid_at) = (|it: &Held| Some(it.value.as_ref()?.rank()), None);
         for _ in 0..MAX_ATTEMPTS {
@@ -96,43 +86,14 @@ impl Bucket {
                 return Ok(());
             }
         }
-        Err(changes_too_often())
-    }
-
-    /// Replaces only an intact, earlier manifest. Sends no request if a later one has been seen.
-    pub(super) async fn publish_at_home(&self, manifest: &Manifest) -> Result<()> {
-        for attempt in 0..MAX_ATTEMPTS {
-            let last_seen = self.database.published.lock().clone();
-            if let Some(Versioned { value: old, revision }) = last_seen {
-                if old.rank() >= manifest.rank() {
-                    return Ok(());
-                }
-                // The revision may have changed by a rollback to before the manifest was chosen.
-                if let Some(register) = self.register().filter(|_| attempt > 0) {
-                    register.check_votes(self).await?;
-                }
-                let stored = self.swap(ObjectKey::Manifest, manifest.encode(), &revision).await?;
-                if let Some(revision) = stored {
-                    let value = Arc::new(manifest.clone());
-                    return self.remember_manifest(&Versioned { value, revision });
-                }
-                self.database.has_swap_failed.store(true, Relaxed);
-            }
-            self.read_manifest().await?;
-        }
-        Err(changes_too_often())
+        Err(Error::Unreachable("the manifest changes each time that it is read".into()))
     }
 
     /// Fails if this place has been promoted by force since `manifest`, and has lost its new manifest.
     async fn check_has_no_successor(&self, manifest: &Manifest) -> Result<()> {
         let root = self.get(ObjectKey::Manifest).await?;
-        match root.and_then(|bytes| MirrorManifest::decode(&bytes).ok()) {
-            // A promotion has frozen this home before its move to three voters was published.
-            Some(last) if last.is_former_home() => {
-                return Err(last.not_the_home()).inspect_err(|error| self.halt_if_fatal(error));
-            }
-            Some(_) => return Ok(()),
-            None => {}
+        if root.is_some_and(|bytes| MirrorManifest::decode(&bytes).is_ok()) {
+            return Ok(());
         }
         for id in self.stored_databases().await?.into_iter().filter(|&id| id != manifest.database) {
             if let Some(copy) = self.for_database(id).newest_manifest_copy().await?
@@ -172,10 +133,6 @@ impl Bucket {
         register: &dyn Register,
     ) -> Result<Versioned<Arc<Manifest>>> {
         register.read(self).await?;
-        self.newest_known()
-    }
-
-    pub(super) fn newest_known(&self) -> Result<Versioned<Arc<Manifest>>> {
         let (known, _) = self.database.manifest.lock().clone().ok_or(Error::NoDatabase)?;
         // Only the newest counts, since one place may have missed the upgrade.
         self.check_format(&known.value).map(|()| known)
@@ -211,8 +168,4 @@ impl Bucket {
         let held = self.decode_or_confirm_damage(ObjectKey::Manifest, found, decode).await?;
         Ok(held.map(|Versioned { value, revision }| Held { value: value.flatten(), revision }))
     }
-}
-
-fn changes_too_often() -> Error {
-    Error::Unreachable("the manifest changes each time that it is read".into())
 }

@@ -170,11 +170,6 @@ impl Manifest {
         }
     }
 
-    /// This manifest of a new database, for the bucket in which it will be stored.
-    pub fn in_one_bucket(self) -> Self {
-        if crate::init::has_one_voter() { self.in_quorum(vec![PlaceInfo::HOME]) } else { self }
-    }
-
     /// Begins a move to `list`, if that is [moving](PlaceList::moving_to) from this manifest's list.
     pub fn begin_move(&mut self, list: &PlaceList) {
         if list.leaving.as_deref() == Some(&self.places) {

@@ -7,8 +7,8 @@
 use serde::{Deserialize, Serialize};
 use tidemark_crdt::{LogId, TideNo};
 
-use super::{Manifest, TideHeader, TideId};
-use crate::{Nonce, ObjectKey};
+use super::{Manifest, TideHeader};
+use crate::Nonce;
 
 /// The terms before the snapshot's that stay listed, for readers that are behind.
 const KEPT_OLD_TERMS: usize = 8;
@@ -69,11 +69,6 @@ impl Terms {
         self.list.iter().rfind(|term| term.first <= tide)
     }
 
-    /// The slots whose seals end all terms but the last.
-    pub fn seals(&self) -> impl Iterator<Item = ObjectKey> {
-        self.list.windows(2).map(|pair| ObjectKey::Tide(pair[0].id, pair[1].first))
-    }
-
     /// These terms, without those that a snapshot up to `tide` has long passed.
     pub fn after_snapshot(&self, tide: TideNo) -> Self {
         let begun = self.list.partition_point(|term| term.first <= tide);
@@ -88,11 +83,6 @@ impl Manifest {
         (self.generation, self.terms.takeovers)
     }
 
-    /// The number of this manifest's copy. It rises with every swap.
-    pub fn copy_number(&self) -> u64 {
-        self.generation + self.terms.takeovers
-    }
-
     /// This manifest after a takeover by `term`, whose first slot is sealed in the term `old`. It is
     /// `None` if another takeover came first, or the seal may be false (rule Q8).
     pub fn with_term(&self, old: Nonce, term: Term) -> Option<Self> {
@@ -102,19 +92,6 @@ impl Manifest {
         let list = [&self.terms.list[..], &[term]].concat();
         let terms = Terms { takeovers: self.terms.takeovers + 1, list };
         (follows_last && is_true).then(|| Self { terms, ..self.clone() })
-    }
-
-    /// Lists the terms of the tides in `chain`, and after them `next`, which has no tide. So all those
-    /// tides count, and need no other proof. `chain` is in order, and has the last tide of each term.
-    pub fn end_terms_at(&mut self, chain: &[TideId], next: Nonce) {
-        let term = |id, first| Term { id, first, version: self.places.version, home: 0 };
-        let (mut list, mut first) = (Vec::new(), chain[0].tide);
-        for tides in chain.chunk_by(|a, b| a.term == b.term) {
-            list.push(term(tides[0].term, first));
-            first = tides[tides.len() - 1].tide + 1;
-        }
-        list.push(term(next, first));
-        self.terms = Terms { takeovers: 0, list }.after_snapshot(self.header.tide);
     }
 
     /// The version of the list of places of `term`, which goes on after the tide `before`.

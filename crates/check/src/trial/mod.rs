@@ -105,7 +105,6 @@ impl Trial {
             places.truncate(PlaceList::QUORUM_SIZE);
             manifest = manifest.in_quorum(places.clone());
         } else {
-            manifest = manifest.in_one_bucket();
             let mut mirrors = places.split_off(1);
             mirrors.retain(|_| self.layout == Layout::Mirrors);
             mirrors.sort_by(|a, b| a.name.cmp(&b.name));

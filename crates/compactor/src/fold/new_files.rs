@@ -4,9 +4,6 @@
 //! manifest. The new snapshot would then cover the missing tides, and name files that are gone. So the
 //! compactor first gives the manifest a new revision, then checks, and swaps only that revision. A
 //! backup that has it has all that was checked too.
-//!
-//! A sole voter chooses the manifest before it publishes that. The promise does the same for the first
-//! step, so the check comes after both.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -23,42 +20,23 @@ use super::FoldTask;
 const PROBE_CONCURRENCY: usize = 32;
 const FILES_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Swaps `old` for `new`. Fails with [`Error::Diverged`] if the bucket lacks tides or files that `new`
-/// adds. `old` may get a new revision.
-pub(super) async fn swap_unless_rolled_back(
+/// Fails with [`Error::Diverged`] if the bucket lacks tides or files that `new` adds to `old`. Otherwise
+/// `old` has the revision to swap.
+pub(super) async fn check_before_swap(
     process: &FoldTask,
     old: &mut Versioned<Arc<Manifest>>,
     new: &Manifest,
-) -> Result<Option<Versioned<Arc<Manifest>>>> {
-    let bucket = &process.bucket;
-    // The marks of three voters show a rollback.
-    if process.places.several().is_some() {
-        return bucket.swap_manifest(old, new.clone()).await;
-    }
-    let names = |it: &Manifest| BTreeSet::from_iter(it.all_files().map(|file| file.name));
-    let added = &names(new) - &names(&old.value);
-    if !added.is_empty() {
-        match new.places.is_quorum() {
-            true => drop(mark(bucket, &bucket.checked_manifest().await?).await?),
-            false => *old = mark(bucket, old).await?,
-        }
-    }
-    bucket
-        .swap_manifest_if(old, new.clone(), Box::pin(check(process, &old.value, new, added)))
-        .await
-}
-
-async fn check(
-    process: &FoldTask,
-    old: &Manifest,
-    new: &Manifest,
-    added: BTreeSet<FileName>,
 ) -> Result<()> {
+    let names = |it: &Manifest| BTreeSet::from_iter(it.all_files().map(|file| file.name));
+    let (bucket, added) = (&process.bucket, &names(new) - &names(&old.value));
+    if !added.is_empty() {
+        *old = mark(bucket, old).await?;
+    }
     // The next manifest must not be late.
     let limit = FILES_TIMEOUT.min(new.settings.snapshot_every / 4);
     let (files, tides) = futures::join!(
-        timeout(limit, check_files(process, old, added)),
-        check_reachable(&process.bucket, &old.header, &new.header),
+        timeout(limit, check_files(process, &old.value, added)),
+        check_reachable(bucket, &old.value.header, &new.header),
     );
     match files {
         Ok(Err(error)) if error.is_fatal() => Err(error),
@@ -91,7 +69,7 @@ async fn check_files(process: &FoldTask, old: &Manifest, added: BTreeSet<FileNam
         // The store may have denied every key until just before the first read of the manifest.
         for _ in 0..2 {
             let is_gone = files.head(file).await?.is_none() && files.head(twin).await?.is_none();
-            if !is_gone || !process.bucket.manifest().await?.value.is_same_but_for_terms(old) {
+            if !is_gone || *process.bucket.manifest().await?.value != *old {
                 return Ok(());
             }
         }

@@ -44,8 +44,7 @@ impl SweepTask {
             self.bucket.named_files(&manifest).into_iter().map(|file| file.name),
         );
         let damaged = named.iter().filter(is_damaged).filter(|it| still_named.contains(&it.name));
-        let healer = self.place_healer.as_ref();
-        let mut missing: Vec<_> = match healer {
+        let mut missing: Vec<_> = match &self.place_healer {
             Some(healer) => {
                 if !earlier.files().any(lacks_original) {
                     healer.note_whole(&earlier).await;
@@ -64,7 +63,7 @@ impl SweepTask {
         let in_snapshot = BTreeSet::from_iter(manifest.files().map(|file| file.name));
         missing.retain(|file| in_snapshot.contains(&file.name));
         // A place of a quorum often lacks some files, and need not look for them if it deletes none.
-        let is_needless = expired.is_empty() && healer.is_some();
+        let is_needless = expired.is_empty() && self.place_healer.is_some();
         let is_whole = !is_needless && self.are_elsewhere(missing).await;
         self.is_snapshot_whole.store(is_whole, Relaxed);
         expired.retain(|_| is_whole);
@@ -85,7 +84,7 @@ impl SweepTask {
         let (key, size) = (file.key(), file.size());
         let has_it =
             move |bucket: Result<Bucket>| async move { Ok(bucket?.head(key).await? == Some(size)) };
-        let Some(quorum) = self.places.several() else {
+        let Some(quorum) = self.places.quorum() else {
             let mirrors = self.places.mirrors();
             let answers = join_all(mirrors.iter().map(|it| has_it(it.bucket().cloned()))).await;
             return answers.into_iter().any(|it| it.unwrap_or(false));

@@ -206,7 +206,7 @@ impl PlaceHealer {
     /// in all three places, or their owner has deleted those seals.
     pub async fn sweep_twin_seals(&self, sweep: &SweepTask, found: BTreeSet<ObjectKey>) {
         let (manifest, places) = (sweep.manifest(), self.quorum.places());
-        if self.place.is_sole() || places.iter().any(Place::is_silent_for_any) {
+        if places.iter().any(Place::is_silent_for_any) {
             return;
         }
         let if_unneeded = |twin: ObjectKey| async move {

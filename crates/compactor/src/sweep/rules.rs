@@ -55,11 +55,9 @@ impl<'a> SweepRules<'a> {
     }
 
     pub fn verdict(&self, object: Listed) -> Verdict {
-        let (Manifest { header, epoch, .. }, copy_number) =
-            (self.manifest, self.manifest.copy_number());
+        let Manifest { header, epoch, generation, .. } = self.manifest;
         let may_be_seal = may_be_seal(object.size);
-        let places = &self.manifest.places;
-        let are_files_in_several_places = places.quorum.len() > 1 && !places.is_moving();
+        let has_left_home = self.manifest.places.is_quorum() && !self.manifest.places.is_moving();
         match object.key {
             ObjectKey::Segment(position) if !header.vector.includes(position) => Verdict::Needed,
             // The log's owner may be paused, and the seal must stop it when it resumes (rule L5). A
@@ -83,7 +81,7 @@ impl<'a> SweepRules<'a> {
             ObjectKey::Tide(..) => Verdict::Superseded,
             // If the bucket loses a seal, only its copy keeps the paused gatherer out of the slot.
             ObjectKey::TideCopy(tide, _) if may_be_seal || tide > header.tide => Verdict::Needed,
-            ObjectKey::ManifestCopy(copied) if copied >= copy_number => Verdict::Needed,
+            ObjectKey::ManifestCopy(copied) if copied >= *generation => Verdict::Needed,
             ObjectKey::TideCopy(..) | ObjectKey::ManifestCopy(_) => Verdict::Garbage,
             ObjectKey::Cuts(tide, _) | ObjectKey::CutsTwin(tide, _) if tide > header.tide => {
                 Verdict::Needed
@@ -96,12 +94,12 @@ impl<'a> SweepRules<'a> {
             ObjectKey::Heartbeat(..) | ObjectKey::FalseTakeovers(_) => Verdict::Garbage,
             ObjectKey::SavedMark(log) if header.vector.is_retired(log) => Verdict::Garbage,
             ObjectKey::SavedMark(_) => Verdict::Needed,
-            ObjectKey::GenerationMark(mark) if generation_marks::is_needed(mark, copy_number) => {
+            ObjectKey::GenerationMark(mark) if generation_marks::is_needed(mark, *generation) => {
                 Verdict::Needed
             }
             ObjectKey::GenerationMark(_) => Verdict::Garbage,
             // It is left from the time when this place was the home.
-            ObjectKey::FileTwin(_) if are_files_in_several_places => Verdict::Superseded,
+            ObjectKey::FileTwin(_) if has_left_home => Verdict::Superseded,
             // A later epoch may be about to publish its file.
             ObjectKey::File(name) | ObjectKey::FileTwin(name)
                 if name.epoch > *epoch || self.files.contains(&name) =>

@@ -47,7 +47,7 @@ pub(super) async fn scrub_files(places: Places) {
                 .known_manifest()
                 .is_some_and(|(known, _)| bucket.named_file(&known, key).is_some())
             {
-                let rate = if places.several().is_some() {
+                let rate = if places.quorum().is_some() {
                     QUORUM_BYTES_PER_SECOND
                 } else {
                     BYTES_PER_SECOND

@@ -31,7 +31,7 @@ struct Sweeping {
 
 /// Sweeps each place for as long as nobody else gives it the manifests. Runs for ever.
 pub(crate) async fn sweep_unreached(places: Places, main_places: Places, status: StatusTracker) {
-    let manifest = main_places.home().until_places(|it| it.quorum.len() > 1).await;
+    let manifest = main_places.home().until_places(|it| it.is_quorum()).await;
     let indexes = 0..manifest.places.quorum.len();
     join_all(indexes.map(|index| watch_place(&places, &main_places, &status, index))).await;
 }

@@ -69,8 +69,6 @@ pub(crate) struct Standing {
     pub home: usize,
     pub is_displaced: bool,
     pub is_in_quorum: bool,
-    /// Whether one bucket decides, so that gathering belongs near it.
-    pub has_one_voter: bool,
     /// The round trips to that home, and to a second place if a tide needs one.
     pub round_trip: Duration,
     pub majority_round_trip: Duration,
@@ -128,7 +126,7 @@ impl Standing {
     /// first finishes its backlog.
     pub fn is_much_nearer(self, at: &Progress) -> bool {
         !self.stays_out
-            && self.has_one_voter
+            && !self.is_in_quorum
             && self.role == at.header.gatherer.role
             && is_settled(at)
             && is_much_nearer(self.recent_distance, at.distance)
@@ -136,7 +134,7 @@ impl Standing {
 
     /// Whether the first probes of all logs would delay the requests of a takeover by seconds.
     pub fn is_in_very_large_quorum(self, at: &Progress) -> bool {
-        !self.has_one_voter && at.header.vector.logs.len() > MAX_USUAL_LOGS
+        self.is_in_quorum && at.header.vector.logs.len() > MAX_USUAL_LOGS
     }
 
     /// The next value of [`Self::is_overdue`].
@@ -185,14 +183,14 @@ impl Standing {
         match self.stays_out {
             true => MAX_DISTANCE + range + STAY_OUT_MARGIN,
             // There is no nearer replica to wait for.
-            false if self.has_one_voter && !is_spread(at) => range.mul_f64(share),
+            false if !self.is_in_quorum && !is_spread(at) => range.mul_f64(share),
             false => self.round_trip.min(MAX_DISTANCE) + range.mul_f64(share),
         }
     }
 
     /// The third of the stagger's range that this replica draws from, if some replicas should go first.
     fn third(self, at: &Progress) -> Option<usize> {
-        if !self.has_one_voter {
+        if self.is_in_quorum {
             return Some(self.home);
         }
         let third = DISTANCES_OF_THIRDS.partition_point(|&it| it <= self.distance);
@@ -347,7 +345,6 @@ pub(super) mod tests {
             home: 0,
             is_displaced: false,
             is_in_quorum: true,
-            has_one_voter: false,
             round_trip: Duration::ZERO,
             majority_round_trip: Duration::ZERO,
             distance: Duration::ZERO,

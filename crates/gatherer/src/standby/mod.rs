@@ -256,7 +256,6 @@ impl Standby {
         tracing::info!(%term, home, after_tide = gatherer.first_tide - 1, "gathering");
         metrics::counter!("tidemark_takeovers_total").increment(1);
         self.set_active(true);
-        let _restoring = self.restore_old_seals();
         let span = tracing::info_span!("term", id = %term);
         let ended = tokio::select! {
             biased;
@@ -268,15 +267,6 @@ impl Standby {
         ended
     }
 
-    /// With one voter no reader needs a seal, and there may be no compactor to notice its loss.
-    fn restore_old_seals(&self) -> Option<Task<tidemark_bucket::Result<()>>> {
-        let bucket = self.bucket.clone();
-        let is_due = self.places.quorum()?.own().is_sole() && !bucket.limits(Priority::Background);
-        is_due.then(|| {
-            self.bucket.env().spawn(async move { tidemark_log::restore_old_seals(&bucket).await })
-        })
-    }
-
     fn set_active(&self, active: bool) {
         self.active.store(active, Ordering::Relaxed);
         metrics::gauge!("tidemark_gathering").set(f64::from(active));
@@ -286,15 +276,11 @@ impl Standby {
         self.config.gatherer.role == Role::Compactor
     }
 
-    fn has_one_voter(&self) -> bool {
-        self.places.deciding_places().count() == 1
-    }
-
-    /// This process's [`Distance`]. With several voters each has one near it, and this is zero.
+    /// This process's [`Distance`]. In a quorum each has a place near it, and this is zero.
     pub fn distance(&self) -> Duration {
-        match self.has_one_voter() {
-            true => self.distance.note(self.bucket.min_rtt()),
-            false => Duration::ZERO,
+        match self.places.quorum() {
+            None => self.distance.note(self.bucket.min_rtt()),
+            Some(_) => Duration::ZERO,
         }
     }
 
@@ -313,7 +299,6 @@ impl Standby {
             home: self.places.own_index(),
             is_displaced: self.is_displaced,
             is_in_quorum: self.places.quorum().is_some(),
-            has_one_voter: self.has_one_voter(),
             majority_round_trip: self.places.quorum().map_or(Duration::ZERO, |quorum| {
                 quorum.nearest(Kind::TideWrite)[quorum.majority() - 1].distance()
             }),

@@ -74,7 +74,7 @@ impl CutWriter {
 /// Stores `cuts`, which end with the tide `last`: in two places of a quorum, or else with a twin.
 async fn store(places: Places, last: TideId, cuts: Cuts) -> Result<()> {
     let keys @ [key, _] = last.cuts_keys();
-    let Some(quorum) = places.several() else {
+    let Some(quorum) = places.quorum() else {
         let puts = keys.map(|key| places.home().put(key, cuts.encode(key)));
         return try_join_all(puts).await.map(drop);
     };

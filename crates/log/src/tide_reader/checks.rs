@@ -80,14 +80,7 @@ impl Checks {
     pub fn explain_miss(&mut self, at: Progress, miss: Miss) {
         let slot = TideId { term: at.term, tide: at.header.tide + 1 };
         if let Some(quorum) = self.places.quorum().cloned() {
-            let was_current = at.current_at.is_some();
-            self.start(quorum_checks::explain_miss(
-                quorum,
-                at.header.id(),
-                slot,
-                miss,
-                was_current,
-            ));
+            self.start(quorum_checks::explain_miss(quorum, slot, miss));
         } else if self.start(home_checks::explain_free(self.home(), at, miss.sent_at)) {
             self.examined = Some((slot, miss.sent_at));
         }

@@ -14,8 +14,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::tide_source::download_anywhere;
-use crate::{FreeSlot, Progress, check_reachable, restore_slot, rollback};
-use tidemark_places::second_keys;
+use crate::{FreeSlot, Progress, check_reachable, restore_slot};
 
 /// If writes wait, a tide's copy is probed too once its slot's answer is this late. It lies under
 /// another prefix, and a store can fail for one prefix alone.
@@ -51,7 +50,7 @@ pub(super) async fn find_missing(
     is_urgent: bool,
 ) -> Result<Vec<TideId>> {
     let probe = async |id: TideId| -> Result<Option<TideId>> {
-        let is_kept = match places.several() {
+        let is_kept = match places.quorum() {
             Some(quorum) => is_in_nearest(quorum, id).await,
             None => is_at_home(places.home(), id, is_urgent).await?,
         };
@@ -68,14 +67,14 @@ pub(super) async fn explain_missing(
     missing: &Missing,
     progress: &watch::Receiver<Progress>,
 ) -> Result<()> {
-    // A reader that has just come to these places has its last tides from others.
-    let last = progress.borrow().header.clone();
-    let is_own = |id: &TideId| places.version() == last.placement.version_at(id.tide);
-    let Some(quorum) = places.several() else {
+    let Some(quorum) = places.quorum() else {
         // Writes wait meanwhile, so these reads do not take turns with the periodic ones.
         return explain_at_home(&places.home().persistent(), missing, progress).await;
     };
-    let own = missing.tides().iter().filter(|id| is_own(id));
+    // A reader that has just come to these places has its last tides from others.
+    let last = progress.borrow().header.clone();
+    let own =
+        missing.tides().iter().filter(|id| quorum.version() == last.placement.version_at(id.tide));
     try_join_all(Vec::from_iter(own.map(|&id| check_in_quorum(quorum, id)))).await.map(drop)
 }
 
@@ -88,15 +87,15 @@ async fn has_tide(bucket: &Bucket, key: ObjectKey) -> Result<bool> {
 }
 
 async fn is_at_home(bucket: &Bucket, id: TideId, is_urgent: bool) -> Result<bool> {
-    if is_cut_off(bucket, id) || is_covered(bucket, id) {
-        return Ok(!is_cut_off(bucket, id));
+    if is_covered(bucket, id) {
+        return Ok(true);
     }
     if !is_urgent {
         return has_tide(bucket, id.key()).await;
     }
     let in_copy = async {
         sleep(bucket.min_rtt() + HEDGE_DELAY).await;
-        has_tide(bucket, second_keys(bucket, id)[0]).await
+        has_tide(bucket, id.copy_key()).await
     };
     Ok(select_ok([has_tide(bucket, id.key()).boxed(), in_copy.boxed()]).await?.0)
 }
@@ -108,9 +107,6 @@ async fn explain_at_home(
     progress: &watch::Receiver<Progress>,
 ) -> Result<()> {
     let Some(newest) = missing.newest() else { return Ok(()) };
-    if let Some(id) = missing.tides().iter().find(|&&id| is_cut_off(bucket, id)) {
-        return Err(Error::Diverged(format!("a takeover has cut off the tide {}", id.key())));
-    }
     // After an absence they have all been swept, which one read shows.
     if missing.tides().len() > 1 && bucket.manifest().await?.value.header.tide >= newest {
         return Ok(());
@@ -137,13 +133,14 @@ async fn explain_at_home(
 }
 
 /// Whether a takeover has ended the term of `id` before that tide.
-fn is_cut_off(bucket: &Bucket, id: TideId) -> bool {
-    bucket.known_manifest().is_some_and(|(it, _)| rollback::is_cut_off(&it, id))
+fn is_cut_off(quorum: &Quorum, id: TideId) -> bool {
+    let known = quorum.own().bucket().known_manifest();
+    known.is_some_and(|(it, _)| it.terms.holding(id.tide).is_some_and(|term| term.id != id.term))
 }
 
 async fn is_in_nearest(quorum: &Quorum, id: TideId) -> bool {
     let nearest = quorum.nearest(Kind::TideRead)[0].bucket();
-    !is_cut_off(nearest, id)
+    !is_cut_off(quorum, id)
         && (is_covered(quorum.own().bucket(), id)
             || matches!(has_tide(nearest, id.key()).await, Ok(true)))
 }
@@ -152,7 +149,7 @@ async fn is_in_nearest(quorum: &Quorum, id: TideId) -> bool {
 /// cause either.
 async fn check_in_quorum(quorum: &Quorum, id: TideId) -> Result<()> {
     let own = quorum.own().bucket();
-    let is_kept = !is_cut_off(own, id)
+    let is_kept = !is_cut_off(quorum, id)
         && (is_covered(own, id)
             || download_anywhere(quorum, id).await?.is_some()
             || own.manifest().await?.value.header.tide >= id.tide);

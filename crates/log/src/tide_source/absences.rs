@@ -88,7 +88,7 @@ impl Absences {
     /// Finds out whether every place lacks `slot`.
     async fn probe(self, slot: TideId) {
         let probed = Probed { slot, sent: Instant::now(), extent: Extent::Extra };
-        let head = |place| Request::Head.send(place, slot, None);
+        let head = |place| Request::Head.send(place, slot);
         let asked =
             self.quorum.ask_with_rest(Kind::TideRead, Subset::ALL, head, Answers::are_majority);
         if let Ok((answers, rest)) = asked.await {

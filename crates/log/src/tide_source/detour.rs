@@ -11,7 +11,6 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidemark_bucket::{Bucket, ObjectKey, Task};
-use tidemark_places::Place;
 use tokio::time::{Instant, timeout};
 
 /// A place is avoided after this many failures in a row.
@@ -20,20 +19,14 @@ const TRIAL_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct Detour {
-    /// Whether no other place could be asked instead.
-    is_sole: bool,
     failures: Arc<AtomicU32>,
     /// The last trial, and when it began.
     trial: Mutex<Option<(Instant, Task<()>)>>,
 }
 
 impl Detour {
-    pub fn around(place: &Place) -> Self {
-        Self { is_sole: place.is_sole(), ..Self::default() }
-    }
-
     pub fn is_avoided(&self) -> bool {
-        !self.is_sole && self.failures.load(Relaxed) >= MAX_FAILURES
+        self.failures.load(Relaxed) >= MAX_FAILURES
     }
 
     /// Notes whether the place had a tide in time.

@@ -59,12 +59,6 @@ pub(crate) async fn download_and_restore(quorum: &Quorum, id: TideId) -> Result<
     Ok(found.map(|found| found.tide))
 }
 
-/// The tide `id`, if `place` has it in the slot's twin.
-pub(super) async fn download_twin(place: &Place, id: TideId) -> Option<Tide> {
-    let bytes = place.bucket().get(id.key().twin()?).await.ok()??;
-    Tide::decode(id.key(), bytes).ok()
-}
-
 /// A tide that some place has.
 pub(super) struct Found {
     pub tide: Tide,

@@ -15,13 +15,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{join, maybe_done, pending, select};
-use tidemark_bucket::format::{Entry, Tide, may_be_seal};
+use tidemark_bucket::format::{Entry, Slot, Tide, may_be_seal};
 use tidemark_bucket::{Bucket, DownloadWatch, ObjectKey, Result};
 use tidemark_places::{Places, until_late};
 use tokio::time::sleep;
 
 use super::detour::Detour;
 use super::{count_fallback, is_idle_after};
+use crate::read_slot;
 
 /// The mirror's answer is planned half a local round trip before the home's, and at least this much.
 /// A mirror has a tide that much sooner, since the home stores a copy first.
@@ -30,14 +31,6 @@ const MIN_LEAD: Duration = Duration::from_millis(15);
 const MAX_EXTRA_TIME: Duration = Duration::from_millis(45);
 /// An avoided mirror is used again once it shows a new tide within this time.
 const TRIAL_TIMEOUT: Duration = Duration::from_millis(100);
-
-/// What a slot of the home holds.
-pub(super) enum Fetched<T> {
-    Nothing,
-    /// A tide of this size.
-    FromMirror(Tide, u64),
-    FromHome(T),
-}
 
 pub(super) struct EarlyTides {
     places: Places,
@@ -52,25 +45,16 @@ impl EarlyTides {
         Self { places, detour: Detour::default(), is_idle: true.into() }
     }
 
-    pub fn has_mirror(&self) -> bool {
-        self.mirror().is_some()
-    }
-
     fn mirror(&self) -> Option<Bucket> {
         self.places.local_mirror()?.bucket().ok().cloned()
     }
 
-    /// Reads the slot `key`, which `is_expected` to be filled or not. `read_home` downloads it from there.
-    pub async fn read<T, F: Future<Output = Result<T>>>(
-        &self,
-        key: ObjectKey,
-        is_expected: bool,
-        read_home: impl Fn() -> F,
-    ) -> Result<Fetched<T>> {
+    /// Reads the home's slot `key`, which `is_expected` to be filled or not.
+    pub async fn read(&self, key: ObjectKey, is_expected: bool) -> Result<Option<Slot<Tide>>> {
         let is_used = !self.is_idle.load(Relaxed) && !self.detour.is_avoided();
         match is_used.then(|| self.mirror()).flatten() {
-            Some(mirror) => Box::pin(self.fetch_early(&mirror, key, is_expected, read_home)).await,
-            None => read_home().await.map(Fetched::FromHome),
+            Some(mirror) => Box::pin(self.fetch_early(&mirror, key, is_expected)).await,
+            None => read_slot(self.places.home(), key).await,
         }
     }
 
@@ -85,29 +69,23 @@ impl EarlyTides {
         }
     }
 
-    async fn fetch_early<T, F: Future<Output = Result<T>>>(
+    async fn fetch_early(
         &self,
         mirror: &Bucket,
         key: ObjectKey,
         is_expected: bool,
-        read_home: impl Fn() -> F,
-    ) -> Result<Fetched<T>> {
+    ) -> Result<Option<Slot<Tide>>> {
         let (home, watch) = (self.places.home(), DownloadWatch::default());
         let get = |delay| get_after(delay, mirror, key, &watch);
         let lead = MIN_LEAD.max(mirror.min_rtt() / 2);
-        // A voter has a tide one way before its mirror does, so the GET must not overtake that.
-        let ahead = match self.places.quorum() {
-            Some(_) => mirror.min_rtt() / 2,
-            None => mirror.min_rtt() + lead,
-        };
-        let delay = home.min_rtt().saturating_sub(ahead);
+        let delay = home.min_rtt().saturating_sub(mirror.min_rtt() + lead);
         let patience = mirror.slow_read_time(key).min(mirror.min_rtt() + MAX_EXTRA_TIME);
         let mut first = pin!(maybe_done(get(delay)));
         let mut late = pin!(maybe_done(async {
             sleep(delay).await;
             until_late(patience, &watch).await;
         }));
-        let mut from_home = pin!(maybe_done(read_home()));
+        let mut from_home = pin!(maybe_done(read_slot(home, key)));
         let meanwhile = async {
             select(first.as_mut(), late.as_mut()).await;
             if is_expected && !matches!(first.as_mut().output_mut(), Some(Some(_))) {
@@ -121,9 +99,9 @@ impl EarlyTides {
             size = home.head(key) => size?,
             never = meanwhile => never,
         };
-        let Some(size) = size else { return Ok(Fetched::Nothing) };
+        let Some(size) = size else { return Ok(None) };
         if may_be_seal(size) {
-            return read_home().await.map(Fetched::FromHome);
+            return read_slot(home, key).await;
         }
         let decode = |bytes: Option<Bytes>| {
             Tide::decode(key, bytes.filter(|it| it.len() as u64 == size)?).ok()
@@ -135,7 +113,7 @@ impl EarlyTides {
         let is_late = tokio::select! {
             biased;
             bytes = &mut first => match decode(bytes) {
-                Some(tide) => return Ok(self.on_early(tide, size)),
+                Some(tide) => return Ok(self.on_early(tide)),
                 None => false,
             },
             () = late => true,
@@ -145,17 +123,17 @@ impl EarlyTides {
         self.count_fallback(if is_late { "slow_tide" } else { "missing_tide" });
         tokio::select! {
             biased;
-            Some(tide) = once_more => Ok(self.on_early(tide, size)),
+            Some(tide) = once_more => Ok(self.on_early(tide)),
             () = from_home.as_mut() => {
                 self.detour.record(false);
-                from_home.take_output().expect("the home has answered").map(Fetched::FromHome)
+                from_home.take_output().expect("the home has answered")
             }
         }
     }
 
-    fn on_early<T>(&self, tide: Tide, size: u64) -> Fetched<T> {
+    fn on_early(&self, tide: Tide) -> Option<Slot<Tide>> {
         self.detour.record(true);
-        Fetched::FromMirror(tide, size)
+        Some(Slot::Filled(tide))
     }
 
     fn count_fallback(&self, reason: &'static str) {

@@ -32,7 +32,6 @@ use self::detour::Detour;
 pub(crate) use self::download::{
     download, download_and_restore, download_anywhere, probe_anywhere,
 };
-use self::early::EarlyTides;
 use self::home::HomeTides;
 use self::quorum::QuorumTides;
 pub(crate) use self::sightings::{Held, settled_term};
@@ -96,12 +95,10 @@ impl TideSources {
             let home = Arc::new(HomeTides::new(places.clone()));
             return Self(Box::new(move |_| (home.clone(), None)));
         };
-        let detours: Arc<[_]> = quorum.places().iter().map(Detour::around).collect();
-        let early = quorum.own().is_sole().then(|| Arc::new(EarlyTides::new(places.clone())));
+        let detours: Arc<[_]> = quorum.places().iter().map(|_| Detour::default()).collect();
         Self(Box::new(move |term| {
             let (sender, absences) = mpsc::channel(MAX_UNREAD_ABSENCES);
-            let source =
-                QuorumTides::new(quorum.clone(), term, detours.clone(), early.clone(), sender);
+            let source = QuorumTides::new(quorum.clone(), term, detours.clone(), sender);
             (Arc::new(source), Some(absences))
         }))
     }

@@ -33,8 +33,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::absences::{Absences, Extent, Probed};
 use super::detour::Detour;
-use super::download::{download, download_settled, download_twin, probe_beyond, unless_late};
-use super::early::EarlyTides;
+use super::download::{download, download_settled, probe_beyond, unless_late};
 use super::requests::{Answer, Expected, Lease, Request, wait_until};
 use super::sightings::{Held, Sighting, Sightings, settled_term, successor_at};
 use super::{Absence, TermSource};
@@ -59,8 +58,6 @@ pub(super) struct QuorumTides {
     term: Nonce,
     /// One for each place.
     detours: Arc<[Detour]>,
-    /// Present if there is one voter, which may have mirrors.
-    early: Option<Arc<EarlyTides>>,
     sightings: Mutex<Sightings>,
     expected: Mutex<Expected>,
     /// When the last tide came, or else when the reading began.
@@ -85,20 +82,17 @@ impl QuorumTides {
         quorum: Quorum,
         term: Nonce,
         detours: Arc<[Detour]>,
-        early: Option<Arc<EarlyTides>>,
         absences: mpsc::Sender<Absence>,
     ) -> Self {
         // A term's first tide has all that was written since the last term stopped.
-        let (sightings, expected) =
-            (Sightings::among(quorum.places().len()).into(), Expected::Large.into());
+        let (sightings, expected) = (Mutex::default(), Expected::Large.into());
         let [last_fetched, next_confirming, witness_read] = [Instant::now(); 3].map(Mutex::new);
         let absences = Absences { quorum: quorum.clone(), sender: absences };
         Self {
-            is_new: (quorum.can_miss() > 0).into(),
+            is_new: true.into(),
             quorum,
             term,
             detours,
-            early,
             sightings,
             expected,
             last_fetched,
@@ -115,7 +109,7 @@ impl QuorumTides {
         TideId { term: self.term, tide }
     }
 
-    /// The nearest place and the witness, which completes a majority. A sole place is both.
+    /// The nearest place and the witness.
     fn pair(&self) -> [&Place; 2] {
         let mut places = self.quorum.nearest(Kind::TideRead);
         // A place that gives no lease gets no probes, and only a check shows when it does again.
@@ -127,7 +121,7 @@ impl QuorumTides {
             let is_avoided = self.is_avoided(it) || lacks_lease(it) && !is_own_and_sound;
             (it.is_silent(Kind::TideRead), is_avoided, it.is_throttling())
         });
-        [places[0], places[self.quorum.majority() - 1]]
+        [places[0], places[1]]
     }
 
     fn is_avoided(&self, place: &Place) -> bool {
@@ -158,8 +152,7 @@ impl QuorumTides {
         };
         let request = |place: Place| {
             let lease = lease(place.index());
-            lease
-                .around(place.clone(), request(place.index()).send(place, slot, self.early.clone()))
+            lease.around(place.clone(), request(place.index()).send(place, slot))
         };
         let (answers, rest) =
             self.quorum.ask_with_rest(Kind::TideRead, first, request, suffice).await?;
@@ -317,11 +310,7 @@ impl QuorumTides {
             // An adopted tide may be left only as its copy.
             return if counts { self.probe_beyond(near, id).await.0 } else { Ok(None) };
         };
-        if near.is_sole() && at_near == Some(Held::Damage) {
-            Error::corrupt(id.key(), "it fails its checksum").raise_alarm();
-        }
-        let is_coming =
-            !counts && !near.is_sole() && first_held.elapsed() < MAX_LAG && !self.is_avoided(near);
+        let is_coming = !counts && first_held.elapsed() < MAX_LAG && !self.is_avoided(near);
         match (answers.into_pairs().find_map(|(_, answer)| answer.tide), at_near) {
             (Some(tide), Some(Held::Nothing)) => {
                 self.detours[near.index()].record(false);
@@ -357,13 +346,6 @@ impl QuorumTides {
 
     /// See [`probe_beyond`].
     async fn probe_beyond(&self, near: &Place, id: TideId) -> (Result<Option<Tide>>, bool) {
-        // A far reader of a sole place would fall seconds behind during the whole search.
-        if near.is_sole()
-            && let Some(tide) = download_twin(near, id).await
-        {
-            self.out_of_slot.lock().insert(id.tide);
-            return (Ok(Some(tide)), true);
-        }
         let (found, has_arrived) = probe_beyond(&self.quorum, near, id).await;
         if matches!(&found, Ok(Some(found)) if !found.is_in_slot) {
             self.out_of_slot.lock().insert(id.tide);
@@ -373,8 +355,7 @@ impl QuorumTides {
 
     /// The tide `id`, if `place` has it in its slot and is not late.
     async fn download_from(&self, place: &Place, id: TideId) -> Option<Tide> {
-        let (sent, get) =
-            (Instant::now(), Request::Get(Duration::ZERO).send(place.clone(), id, None));
+        let (sent, get) = (Instant::now(), Request::Get(Duration::ZERO).send(place.clone(), id));
         let answer = unless_late(place, place.with_lease(Box::pin(get)).map(Result::ok)).await?;
         let held = answer.both();
         answer.tide.inspect(|_| self.record(id.tide, &[(place.index(), held)], sent))
@@ -463,7 +444,7 @@ impl SlotSource<Tide> for QuorumTides {
         async move {
             let ([near, witness], tide) = (self.pair(), number_of(key));
             let is_usual = matches!(*self.expected.lock(), Expected::Usual { .. });
-            if is_usual && self.early.as_ref().is_none_or(|it| !it.has_mirror()) {
+            if is_usual {
                 let lag = witness.distance().saturating_sub(near.distance());
                 wait_until(Instant::now() + lag.saturating_sub(late_by)).await;
                 if let Some((_, found)) = download(near, self.id(tide)).await {
@@ -476,9 +457,9 @@ impl SlotSource<Tide> for QuorumTides {
         .boxed()
     }
 
-    /// Where a near place has the bytes, no probe is worth sending twice.
+    /// A near place has the bytes, so no probe is worth sending twice.
     fn wants_hedges(&self) -> bool {
-        self.quorum.can_miss() == 0
+        false
     }
 
     /// A probe misses only if two places lack the tide. One that has missed or forgotten old tides
@@ -528,7 +509,6 @@ impl TermSource for QuorumTides {
 
     fn on_returned(&self, tide: &Tide) {
         self.sightings.lock().passed(tide.header.tide);
-        self.early.iter().for_each(|it| it.on_returned(tide));
         if self.out_of_slot.lock().remove(&tide.header.tide) {
             put_back(self.pair()[0].bucket(), tide.header.id());
         }

@@ -37,22 +37,21 @@ impl Held {
     pub const FREE: [Self; 2] = [Self::Nothing; 2];
 }
 
-/// Whether these objects of each place prove the tide. A majority of the slots must have it. And
-/// whichever place a takeover does without, it must meet two objects, since one may be lost. An object of
-/// another size may be a damaged seal.
+/// Whether these objects of each place prove the tide. Two slots must have it. And whichever place a
+/// takeover does without, it must meet two objects, since one may be lost. An object of another size may
+/// be a damaged seal.
 fn is_proof(places: &[[Option<Held>; 2]]) -> bool {
     let mut tides = places.iter().flatten().filter(|it| matches!(it, Some(Held::Tide(_))));
     tides.any(|tide| {
         let counts = places.iter().map(|both| both.iter().filter(|&it| it == tide).count());
         let slots = places.iter().filter(|[slot, _]| slot == tide).count();
-        let missed_by_takeover = counts.clone().max().filter(|_| places.len() > 1).unwrap_or(0);
-        slots >= majority(places.len()) && counts.sum::<usize>() - missed_by_takeover >= 2
+        let outside_fullest_place = counts.clone().sum::<usize>() - counts.max().unwrap_or(0);
+        slots >= majority(places.len()) && outside_fullest_place >= 2
     })
 }
 
+#[derive(Default)]
 pub(super) struct Sightings {
-    /// A slot of which nothing has been seen.
-    unseen: Sighting,
     /// The gatherer has said that all tides up to this one are stored.
     acknowledged: TideNo,
     slots: BTreeMap<TideNo, Sighting>,
@@ -60,8 +59,6 @@ pub(super) struct Sightings {
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Sighting {
-    /// How many places there are.
-    voters: usize,
     /// The last object that each place has shown in the slot, and in its twin. A seal stays.
     objects: [[Option<Held>; 2]; 3],
     /// When each place last showed a new one. A check of the place must cover that (rule Q30).
@@ -95,7 +92,7 @@ impl Sighting {
     pub fn is_proof(&self, vouching: Subset) -> bool {
         let counted =
             |place| if vouching.contains(place) { self.objects[place] } else { [None; 2] };
-        is_proof(&std::array::from_fn::<_, 3, _>(counted)[..self.voters])
+        is_proof(&std::array::from_fn::<_, 3, _>(counted))
     }
 
     /// Each place that has shown an object, and when it last showed a new one.
@@ -105,13 +102,8 @@ impl Sighting {
 }
 
 impl Sightings {
-    pub fn among(voters: usize) -> Self {
-        let unseen = Sighting { voters, ..Sighting::default() };
-        Self { unseen, acknowledged: 0, slots: BTreeMap::new() }
-    }
-
     pub fn of(&self, slot: TideNo) -> Sighting {
-        self.slots.get(&slot).copied().unwrap_or(self.unseen)
+        self.slots.get(&slot).copied().unwrap_or_default()
     }
 
     /// Records the `answers` of some places to a probe of `slot` and its twin that was sent at `sent`.
@@ -123,12 +115,12 @@ impl Sightings {
         sent: Instant,
         now: Instant,
     ) {
-        let sighting = self.slots.entry(slot).or_insert(self.unseen);
+        let sighting = self.slots.entry(slot).or_default();
         for &(place, both) in answers {
             sighting.add(place, both, now);
         }
         // A takeover may have followed a seal, and so may the next term's tides.
-        let are_majority = answers.len() >= majority(sighting.voters);
+        let are_majority = answers.len() >= majority(sighting.objects.len());
         if are_majority && answers.iter().all(|it| it.1 == Held::FREE) {
             sighting.absent_at = sighting.absent_at.max(Some(sent));
         }
@@ -136,7 +128,7 @@ impl Sightings {
 
     /// Dates the objects that have just been recorded for `slot`, by what is `now` for each place.
     pub fn date(&mut self, slot: TideNo, now: impl Fn(usize) -> Moment) {
-        let Sighting { objects, shown_at, .. } = self.slots.entry(slot).or_insert(self.unseen);
+        let Sighting { objects, shown_at, .. } = self.slots.entry(slot).or_default();
         for place in (0..objects.len()).filter(|&place| objects[place] != [None; 2]) {
             shown_at[place].get_or_insert_with(|| now(place));
         }
@@ -186,7 +178,7 @@ mod tests {
 
     #[test]
     fn only_a_second_place_or_an_acknowledgement_shows_that_a_tide_is_stored() {
-        let (mut seen, now, all) = (Sightings::among(3), Instant::now(), Subset::ALL);
+        let (mut seen, now, all) = (Sightings::default(), Instant::now(), Subset::ALL);
         seen.record(5, &[(0, [Tide(90); 2]), (1, [Seal; 2]), (2, [Damage; 2])], now, now);
         seen.record(5, &[(0, [Tide(90); 2]), (2, [Tide(4096); 2])], now, now);
         seen.acknowledge(4);
@@ -209,22 +201,8 @@ mod tests {
     }
 
     #[test]
-    fn a_sole_place_proves_a_tide_with_both_objects_and_its_absence_with_neither() {
-        let (now, others) = (Instant::now(), [Nothing, Unknown, Seal, Damage, Tide(91)]);
-        let judge = |both| {
-            let mut seen = Sightings::among(1);
-            seen.record(5, &[(0, both)], now, now);
-            (seen.is_stored(5, Subset::ALL), seen.was_absent(5, now))
-        };
-        for half in others.into_iter().flat_map(|it| [[Tide(90), it], [it, Tide(90)]]) {
-            assert_eq!(judge(half), (false, false), "{half:?}");
-        }
-        assert_eq!([judge([Tide(90); 2]), judge(Held::FREE)], [(true, false), (false, true)]);
-    }
-
-    #[test]
     fn only_the_404s_of_two_places_show_that_a_tide_is_absent() {
-        let (mut seen, now, free) = (Sightings::among(3), Instant::now(), Held::FREE);
+        let (mut seen, now, free) = (Sightings::default(), Instant::now(), Held::FREE);
         seen.record(5, &[(0, free)], now, now);
         for held in [Seal, Damage, Tide(90)] {
             for other in [[held, Nothing], [Nothing, held]] {

@@ -72,7 +72,7 @@ impl Places {
         let deadline = Instant::now() + STRAGGLER_TIMEOUT;
         let manifest = self.home().open_manifest().await?;
         let places = self.quorum().into_iter().flat_map(|quorum| quorum.places());
-        let late = places.filter(|it| !it.is_sole() && it.bucket().last_read().is_none());
+        let late = places.filter(|it| it.bucket().last_read().is_none());
         let late =
             Vec::from_iter(late.filter_map(|it| manifest.places.quorum.get(it.index()).cloned()));
         let baseline = Baseline { bucket: self.home(), manifest: &manifest };
@@ -183,7 +183,7 @@ async fn find(
     let mut found = found_at(bucket);
     let unlisted = |newest: Option<&PlaceList>| {
         // A place that has just joined a quorum may have a manifest from before.
-        let quorum = newest.filter(|it| !it.has_home());
+        let quorum = newest.filter(|it| it.is_quorum());
         let is_copy = |(at, root): &&(usize, Root)| {
             !root.may_be_at(&addresses[*at])
                 && !quorum.is_some_and(|it| is_listed(it, &addresses[*at]))
@@ -206,10 +206,9 @@ async fn find(
     let mut others = Vec::from_iter(manifest.places.mirrors.iter().cloned());
     others.extend(given_mirrors.filter(|it| !manifest.places.mirrors.contains(it)).cloned());
     let mut survey = Survey::default();
-    let is_asked = surveys_quorum || manifest.places.has_home() || !unlisted(None).is_empty();
+    let is_asked = surveys_quorum || !manifest.places.is_quorum() || !unlisted(None).is_empty();
     for _ in (0..MAX_MOVES).filter(|_| is_asked) {
-        let voters = manifest.places.quorum.iter().filter(|_| !manifest.places.has_home());
-        others.extend(voters.filter(|it| !address.is_at(it)).cloned());
+        others.extend(manifest.places.quorum.iter().filter(|it| !address.is_at(it)).cloned());
         let connect = |place: &PlaceInfo| {
             place.check().map_err(Error::Misconfigured)?;
             connect(&place.into())

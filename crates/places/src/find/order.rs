@@ -32,7 +32,7 @@ impl Baseline<'_> {
         let by_root = self.compare_root(place, root).await?;
         let is_mirror = matches!(root, Root::Mirror(it) if it.value.database == self.manifest.database)
             || root.database().is_none();
-        if by_root.is_some() || !is_mirror || !self.manifest.places.has_home() {
+        if by_root.is_some() || !is_mirror || self.manifest.places.is_quorum() {
             return Ok(by_root);
         }
         let counted = self.counted_tides(&other.for_database(self.manifest.database)).await?;
@@ -53,7 +53,7 @@ impl Baseline<'_> {
             return Ok(self.read_again().await?.and_then(|now| succession(&now, place, root)));
         }
         let snapshot = match root {
-            Root::Mirror(it) if self.manifest.places.has_home() => it.value.snapshot.as_ref(),
+            Root::Mirror(it) if !self.manifest.places.is_quorum() => it.value.snapshot.as_ref(),
             _ => None,
         };
         let own = snapshot.filter(|it| it.database == self.manifest.database);
@@ -106,7 +106,7 @@ impl Baseline<'_> {
         let copies = home.list(Prefix::Copies, usize::MAX).await?;
         let Some(now) = self.read_again().await? else { return Ok(false) };
         // With a newer copy only the manifest has gone back, which stops every process (rule X5).
-        let is_newer = |key| matches!(key, ObjectKey::ManifestCopy(it) if it > now.copy_number());
+        let is_newer = |key| matches!(key, ObjectKey::ManifestCopy(it) if it > now.generation);
         Ok(!copies.iter().any(|it| is_newer(it.key) || explains(it.key))
             && lacking.iter().any(|&id| now.header.rules_out(id)))
     }
@@ -130,7 +130,7 @@ fn succession(manifest: &Manifest, place: &PlaceInfo, root: &Root) -> Option<Obj
         return is_promoted.then(|| Objection::Taken(place.clone()));
     }
     // A process follows a move to a quorum, and from one.
-    let home = theirs.home.as_ref().filter(|_| is_later && ours.has_home())?;
+    let home = theirs.home.as_ref().filter(|_| is_later && !ours.is_quorum())?;
     match root {
         Root::Mirror(it) if !it.value.is_former_home() => {
             let is_ours = ours.home.as_ref().is_some_and(|it| it.url == home.url);

@@ -62,7 +62,7 @@ impl Baseline<'_> {
     ) -> Survey {
         // A quorum must start while any one place is down.
         let is_required =
-            |place: &PlaceInfo| self.manifest.places.has_home() && !may_be_silent.includes(place);
+            |place: &PlaceInfo| !self.manifest.places.is_quorum() && !may_be_silent.includes(place);
         let ask = |place: &PlaceInfo| {
             let limit = if is_required(place) { REQUIRED_ANSWER_TIMEOUT } else { SURVEY_TIMEOUT };
             let answer = timeout(limit, self.ask(place.clone(), connect(place)));
@@ -91,7 +91,7 @@ impl Baseline<'_> {
             }
             if let Root::Home(found) = root
                 && found.database == self.manifest.database
-                && !found.places.has_home()
+                && found.places.is_quorum()
                 && found.rank() > survey.quorum.as_deref().unwrap_or(self.manifest).rank()
             {
                 survey.quorum = Some(found.into());

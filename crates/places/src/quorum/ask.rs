@@ -196,9 +196,7 @@ impl Quorum {
             };
             match event {
                 Event::Answer(index, answer) => answers.0[index] = Some(answer),
-                Event::Failure(_, error) if error.is_fatal() || self.can_miss() == 0 => {
-                    return Err(error);
-                }
+                Event::Failure(_, error) if error.is_fatal() => return Err(error),
                 // A place that has timed out is asked again, and may so fail twice.
                 Event::Failure(index, error) => match first_error {
                     Some((other, earlier)) if other != index => {
@@ -325,11 +323,10 @@ impl<T: Send + 'static> Round<T> {
         self.states.iter().filter(|&&it| it == state).count()
     }
 
-    /// The one place that has not answered, if a majority has.
+    /// The one place that has not answered, if all others have.
     fn last(&self) -> Option<&Place> {
         let index = self.states.iter().position(|&it| it != State::Answered)?;
-        (self.count(State::Answered) >= self.quorum.majority())
-            .then(|| &self.quorum.places()[index])
+        (self.count(State::Answered) + 1 == self.states.len()).then(|| &self.quorum.places()[index])
     }
 
     /// Whether no further answer is to be waited for.

@@ -113,7 +113,7 @@ impl Place {
         let state = self.checks().lock();
         let failed = state.failed.as_ref().map_or(0, |(number, _)| *number);
         let last = state.passed.as_ref().filter(|it| it.sent.checks_sent > failed);
-        self.is_sole() || last.is_some_and(|it| self.is_sound(&it.mark))
+        last.is_some_and(|it| self.is_sound(&it.mark))
     }
 
     /// A check that is sent after this call.
@@ -127,7 +127,7 @@ impl Quorum {
     /// Fails unless a check of each of the `heard` places, which is sent after this call, finds it sound.
     /// They had then forgotten nothing when they gave their earlier answers.
     pub async fn confirm_sound(&self, heard: Subset) -> Result<()> {
-        let heard = Vec::from_iter(self.places_in(heard).filter(|it| !it.is_sole()));
+        let heard = Vec::from_iter(self.places_in(heard));
         let checks = try_join_all(Vec::from_iter(heard.iter().map(|it| it.check()))).await?;
         // Only the other place's mark may show a rollback.
         match heard.iter().zip(checks).find(|(place, check)| !place.is_sound(&check.mark)) {

@@ -47,7 +47,7 @@ impl Clients {
         list: &PlaceList,
         connect: impl Fn(&PlaceInfo) -> Result<Bucket>,
     ) -> Result<()> {
-        PlaceList::check_voters(&list.quorum).map_err(Error::Misconfigured)?;
+        PlaceList::check_quorum(&list.quorum).map_err(Error::Misconfigured)?;
         for (index, info) in list.quorum.iter().enumerate() {
             let client = connect(info)?;
             let place = Place::new(index, &info.name, client, self.view(list, index));
@@ -65,30 +65,30 @@ impl Clients {
             place.with_client(self.register_with(client))
         };
         let places = (0..list.quorum.len()).map(place).collect();
-        // The list that three voters leave may have only one.
-        let own = own.min(list.quorum.len() - 1);
         Quorum { places, own, version: list.version, clients: self.clone() }
     }
 
     fn view(&self, list: &PlaceList, index: usize) -> Arc<View> {
         let new_views = || {
-            let records = Arc::default();
-            let view = |index| Arc::new(View::new(list, index, Arc::clone(&records)));
-            (0..list.quorum.len()).map(view).collect()
+            let (places, records) = (list.quorum.iter().cloned().enumerate(), Arc::default());
+            let view = |(index, place)| View::new(list.id(), index, place, Arc::clone(&records));
+            places.map(view).map(Arc::new).collect()
         };
         self.views.lock().entry(list.id()).or_insert_with(new_views)[index].clone()
     }
 
     fn place(&self, list: &PlaceList, index: usize, model: &Bucket) -> Place {
-        let (info, mut known) = (list.voter(index), self.places.lock());
+        let (info, mut known) = (&list.quorum[index], self.places.lock());
         if let Some((_, place)) = known.iter().find(|it| it.0 == *info && it.1.index() == index) {
             return place.with_view(self.view(list, index));
         }
         let was_home = list.leaving.as_ref().is_some_and(|old| old.home.as_ref() == Some(info));
         let connect = || {
-            PlaceList::check_voters(&list.quorum).map_err(Error::Misconfigured)?;
-            let is_home = |home: &Bucket| list.has_home() || was_home && home.has_known_home();
-            self.home.clone().filter(is_home).map_or_else(|| (self.connect)(info), Ok)
+            PlaceList::check_quorum(&list.quorum).map_err(Error::Misconfigured)?;
+            self.home
+                .clone()
+                .filter(|home| was_home && home.has_known_home())
+                .map_or_else(|| (self.connect)(info), Ok)
         };
         // A running process goes on with the other two.
         let client = connect().unwrap_or_else(|error| {

@@ -41,7 +41,7 @@ impl fmt::Display for Unfit {
 impl Quorum {
     /// Fails unless all of these `places` answer.
     pub(super) async fn read_marks(&self, places: Subset) -> Result<Vec<Marks>> {
-        let asked = self.places().iter().filter(|it| places.contains(it.index()) && !it.is_sole());
+        let asked = self.places().iter().filter(|it| places.contains(it.index()));
         let all = try_join_all(Vec::from_iter(asked.cloned().map(Marks::read))).await?;
         all.iter().for_each(Marks::conclude);
         Ok(all)
@@ -76,9 +76,6 @@ impl Quorum {
 
     /// What the marks show against any place, by its index.
     pub async fn unfit_places(&self) -> Result<BTreeMap<usize, Unfit>> {
-        if self.own().is_sole() {
-            return Ok(BTreeMap::new());
-        }
         let answers = self.ask_all(Kind::Read, Marks::read).await?;
         let all = Vec::from_iter(answers.into_pairs().map(|(_, marks)| marks));
         all.iter().for_each(Marks::conclude);

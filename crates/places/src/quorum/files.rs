@@ -1,16 +1,16 @@
 //! Snapshot files in a quorum (rule Q12 in `docs/protocol.md`).
 //!
 //! A file has no twin, since a second place has it. It never changes and has checksums, so a reader
-//! asks the nearest place, and hedges with the next. A sole place has twins instead, and is read as a home.
+//! asks the nearest place, and hedges with the next.
 
 use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::StreamExt;
 use futures::future::{OptionFuture, join_all};
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
-use tidemark_bucket::format::{File, Manifest, TideId, may_be_seal};
+use tidemark_bucket::format::{File, Manifest, may_be_seal};
 use tidemark_bucket::{DownloadWatch, Error, ObjectKey, Priority, Result, twice_if_corrupt};
 use tokio::time::Instant;
 
@@ -68,12 +68,12 @@ impl Quorum {
         range: &Range<u64>,
         decode: &impl Fn(Bytes) -> Result<T>,
     ) -> Result<T> {
-        let result = self.fetch_or_twin(key, range, decode).await;
+        let result = self.fetch_from_nearest(key, range, decode).await;
         match (result, key) {
             // A tide that a takeover has adopted may be left only as its copy.
             (Err(error), ObjectKey::Tide(term, tide)) => {
                 let copy = ObjectKey::TideCopy(tide, term);
-                match self.fetch_or_twin(copy, range, decode).await {
+                match self.fetch_from_nearest(copy, range, decode).await {
                     // A false seal may have come and gone since the tide was swept.
                     Err(Error::Gone(_))
                         if matches!(error, Error::Corrupt { .. })
@@ -89,31 +89,6 @@ impl Quorum {
                 Err(Error::lost(key)).inspect_err(Error::raise_alarm)
             }
             (result, _) => result.inspect_err(Error::raise_alarm),
-        }
-    }
-
-    /// Reads `key`. If a sole place has lost or damaged that, its twin stands in for a second place.
-    async fn fetch_or_twin<T>(
-        &self,
-        key: ObjectKey,
-        range: &Range<u64>,
-        decode: &impl Fn(Bytes) -> Result<T>,
-    ) -> Result<T> {
-        let error = match self.fetch_from_nearest(key, range, decode).await {
-            Err(error @ (Error::Gone(_) | Error::Corrupt { .. })) if self.own().is_sole() => error,
-            result => return result,
-        };
-        let Some(twin) = key.twin() else { return Err(error) };
-        match Box::pin(self.fetch_from_nearest(twin, range, decode)).await {
-            Err(Error::Gone(_)) => Err(error),
-            // Tide readers that have passed the tide would never notice its loss.
-            result @ Ok(_) if let ObjectKey::Tide(term, tide) = key => {
-                // Without its type, since a cold read's future would be too deep for the compiler.
-                let id = TideId { term, tide };
-                crate::restore_slot(self.own().bucket(), id, true).boxed().await.ok();
-                result
-            }
-            result => result,
         }
     }
 
@@ -216,7 +191,7 @@ impl Quorum {
 
 /// The error of a read that has found `damage`. A seal in an adopted tide's slot is none.
 async fn unless_sealed(place: &Place, key: ObjectKey, damage: Error) -> Error {
-    let ObjectKey::Tide(..) = key.original() else { return damage };
+    let ObjectKey::Tide(..) = key else { return damage };
     match Box::pin(place.bucket().head(key)).await {
         Ok(size) if size.is_none_or(may_be_seal) => Error::Gone(key),
         Ok(_) => damage,

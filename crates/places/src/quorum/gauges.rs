@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tidemark_bucket::Task;
+use tidemark_bucket::format::PlaceList;
 use tokio::time::sleep;
 
 use super::{Place, Quorum};
@@ -31,9 +32,9 @@ impl Places {
         })
     }
 
-    /// The quorum, once it has several voters.
+    /// The quorum, once the places are one.
     pub async fn until_quorum(&self) -> &Quorum {
-        self.home().until_places(|it| it.quorum.len() > 1).await;
+        self.home().until_places(PlaceList::is_quorum).await;
         self.quorum().expect("these places follow the manifest")
     }
 }

@@ -57,9 +57,6 @@ impl Place {
 
     /// Whether an entry of `writer` counts, which this place has shown in its `answer`.
     pub fn vouches_for(&self, writer: Writer, answer: Moment) -> bool {
-        if self.is_sole() {
-            return true;
-        }
         let check = self.checks().lock().passed.clone();
         check.is_some_and(|it| {
             it.sent.covers(answer) && !it.mark.fences.contains(writer) && self.is_sound(&it.mark)
@@ -83,7 +80,7 @@ impl Place {
             state.unanswered < if state.was_useless { 1 } else { MAX_UNANSWERED_CHECKS }
                 && state.last_sent.is_none_or(|(_, at)| at.elapsed() >= self.renewal_interval())
         };
-        if is_due && !self.is_sole() {
+        if is_due {
             self.request_check();
         }
     }
@@ -108,9 +105,6 @@ impl Place {
 
     /// Waits for a check that covers `answer`. Usually one has passed already.
     pub async fn until_covered(&self, answer: Moment) -> Result<()> {
-        if self.is_sole() {
-            return Ok(());
-        }
         let outcome = |state: &CheckState| match &state.passed {
             Some(check) if check.sent.covers(answer) => Some(Ok(())),
             _ => state.outcome_from(answer.checks_sent + 1).map(|it| it.map(drop)),

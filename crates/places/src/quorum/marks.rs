@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use bytes::Bytes;
 use futures::future::{BoxFuture, try_join_all};
 use parking_lot::Mutex;
-use tidemark_bucket::format::{Mark, PlaceInfo, PlaceList};
+use tidemark_bucket::format::{Mark, PlaceInfo};
 use tidemark_bucket::{Bucket, Error, Identity, ListId, Nonce, ObjectKey, Result, Versioned};
 
 use super::Place;
@@ -32,7 +32,6 @@ pub(super) struct View {
     list: ListId,
     index: usize,
     place: PlaceInfo,
-    pub is_sole: bool,
     records: Arc<Records>,
     /// This saves the read before a change.
     last_seen: Mutex<BTreeMap<ObjectKey, Object>>,
@@ -46,12 +45,11 @@ pub(super) struct View {
 }
 
 impl View {
-    pub fn new(list: &PlaceList, index: usize, records: Arc<Records>) -> Self {
+    pub fn new(list: ListId, index: usize, place: PlaceInfo, records: Arc<Records>) -> Self {
         Self {
-            list: list.id(),
+            list,
             index,
-            place: list.quorum[index].clone(),
-            is_sole: list.quorum.len() == 1,
+            place,
             records,
             last_seen: Mutex::default(),
             was_sound: Mutex::default(),
@@ -172,7 +170,7 @@ impl View {
 
 impl Identity for View {
     fn is_known(&self) -> bool {
-        self.is_sole || *self.was_sound.lock() == Some(true)
+        *self.was_sound.lock() == Some(true)
     }
 
     fn check(&self, unchecked: Bucket) -> BoxFuture<'_, Result<()>> {

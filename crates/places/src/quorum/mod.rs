@@ -6,8 +6,6 @@
 //! one place may also forget what it has acknowledged. Each place has everything twice (Q26), and
 //! two places decide without the third only if neither has gone back (Q27).
 //!
-//! A quorum may also have one place, which is then [sole](Place::is_sole).
-//!
 //! - `place` is one place, and whether it is silent.
 //! - `clients` makes the quorum of each list of places that the process meets.
 //! - `lateness` says how long the last place may take.
@@ -60,7 +58,7 @@ pub use self::continuity::Unfit;
 pub use self::decide::Purpose;
 pub use self::lease::Moment;
 pub use self::place::{Kind, Place};
-pub use self::register::{Promise, Votes, stop_votes};
+pub use self::register::{Promise, Votes};
 pub use self::replace::Upkeep;
 pub use self::slots::{Filled, Verdict};
 
@@ -165,11 +163,6 @@ impl Quorum {
     /// How many places must have an object for it to be stored.
     pub fn majority(&self) -> usize {
         majority(self.places.len())
-    }
-
-    /// How many places a decision can do without.
-    pub fn can_miss(&self) -> usize {
-        self.places.len() - self.majority()
     }
 
     fn places_in(&self, subset: Subset) -> impl Iterator<Item = &Place> {

@@ -172,12 +172,6 @@ impl Place {
         self.index
     }
 
-    /// Whether this is its quorum's only place. Nothing is then decided without it, so it is never
-    /// silent. And it has no mark to check, lease or fence: nobody could stand in if it had forgotten.
-    pub fn is_sole(&self) -> bool {
-        self.view.is_sole
-    }
-
     /// The place's name.
     pub fn name(&self) -> &str {
         &self.shared.name

@@ -183,21 +183,9 @@ impl<T: Entry> Held<T> {
             (entry @ Self::Entry(..), _) => entry,
             (slot, None) => Self::of_both((slot, Self::Free)),
             (Self::Seal, Some(size)) if may_be_seal(size) => Self::Seal,
-            (slot, Some(size)) => {
+            (slot, Some(_)) => {
                 place.note_progress();
-                match (slot, Self::read_object(&place, twin).await?) {
-                    // A tide counts only with both objects (rule X8d).
-                    (Self::Seal, Self::Damaged(..)) | (Self::Damaged(..), Self::Seal)
-                        if place.is_sole() =>
-                    {
-                        Self::Seal
-                    }
-                    // No other place could show whether this is all that is left of an entry.
-                    (_, damage @ Self::Damaged(..)) if place.is_sole() && !may_be_seal(size) => {
-                        damage
-                    }
-                    both => Self::of_both(both),
-                }
+                Self::of_both((slot, Self::read_object(&place, twin).await?))
             }
         })
     }

@@ -18,7 +18,7 @@ impl Quorum {
     /// request, and each file is in two places. Otherwise 0. A pin's files count while it is held.
     pub async fn spare_places(&self) -> usize {
         let is_whole = self.are_all_fit().await && self.are_files_stored().await == Some(true);
-        if is_whole { self.can_miss() } else { 0 }
+        if is_whole { self.places().len() - self.majority() } else { 0 }
     }
 
     async fn are_all_fit(&self) -> bool {

@@ -318,7 +318,7 @@ async fn is_in_history(places: &Places, header: &TideHeader, manifest: &Manifest
     }
     // A 503 must not cost the local snapshot, whose download would need many more requests.
     let places = places.map_clients(Bucket::persistent);
-    if let Some(quorum) = places.several() {
+    if let Some(quorum) = places.quorum() {
         return header.descends_from(manifest.header.id())
             && read_passed_tide(quorum.clone(), header.id()).await.is_ok();
     }

@@ -37,7 +37,7 @@ pub(super) async fn run_segment_repair(
             && sent_at.elapsed() > CHECK_SEGMENT_AFTER
         {
             let places = slots.of(position.seq);
-            let was_lost = match places.several() {
+            let was_lost = match places.quorum() {
                 Some(quorum) => repair_in_quorum(quorum, position, bytes).await,
                 None => repair_segment(&places.home().periodic(), position, bytes).await,
             };

@@ -108,7 +108,7 @@ impl SetArgs {
 fn copied_quorum<'a>(objections: &'a [Objection], wanted: &[PlaceInfo]) -> Option<&'a PlaceList> {
     objections.iter().find_map(|objection| match objection {
         Objection::Unlisted { listed, .. }
-            if !listed.has_home() && !objection.holds_for(wanted) =>
+            if listed.is_quorum() && !objection.holds_for(wanted) =>
         {
             listed.iter().all(|old| wanted.iter().all(|it| it.url != old.url)).then_some(listed)
         }
@@ -185,7 +185,7 @@ fn report_quorum(before: &PlaceList, after: &PlaceList) {
 }
 
 fn report(Changed { before, after }: &Changed, is_copy: bool) {
-    if !after.has_home() {
+    if after.is_quorum() {
         return report_quorum(before, after);
     }
     after.home.iter().for_each(|home| say!("The home is {home}."));

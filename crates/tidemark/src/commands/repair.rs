@@ -56,7 +56,7 @@ impl Args {
             Objection::refuse(
                 objections.iter().filter(|it| !matches!(it, Objection::TidesAhead(_))),
             )?;
-            if places.has_home() {
+            if places.quorum().is_none() {
                 accept_manifest_from_before_upgrade(places.home()).await?;
             }
             let store = Store::from(&places);

@@ -229,7 +229,7 @@ impl Oracle {
     }
 
     /// Records what a PUT means for the lost objects. Returns whether that is all that it means.
-    pub(super) fn note_recovery(
+    fn note_recovery(
         &mut self,
         key: ObjectKey,
         bytes: &Bytes,

@@ -69,37 +69,13 @@ impl Oracle {
             }
         }
         self.losses.struck.insert(key);
-        self.losses.lost_copies.extend(self.slot_of_copy(key));
+        if let ObjectKey::TideCopy(tide, term) = key {
+            self.losses.lost_copies.insert(ObjectKey::Tide(term, tide));
+        }
         self.losses.lost_tides.extend(matches!(key, ObjectKey::Tide(..)).then_some(key));
         self.losses.manifest_was_lost |= key == ObjectKey::Manifest;
         self.damage_done = true;
         self.tally.lost_objects += 1;
-    }
-
-    /// The second object of a `slot` of the tides.
-    pub fn copy_of(&self, slot: ObjectKey) -> ObjectKey {
-        match slot {
-            ObjectKey::Tide(term, tide) if !self.is_quorum() => ObjectKey::TideCopy(tide, term),
-            _ => slot.with_twin()[1],
-        }
-    }
-
-    /// The slot of the tides whose second object is `key`.
-    fn slot_of_copy(&self, key: ObjectKey) -> Option<ObjectKey> {
-        let (ObjectKey::Tide(term, tide) | ObjectKey::TideCopy(tide, term)) = key.original() else {
-            return None;
-        };
-        Some(ObjectKey::Tide(term, tide)).filter(|&slot| self.copy_of(slot) == key)
-    }
-
-    /// Whether `slot` is one of the tides, and has ever been lost, as has its second object.
-    pub(super) fn has_lost_both(&self, slot: ObjectKey) -> bool {
-        self.losses.lost_tides.contains(&slot) && self.losses.lost_copies.contains(&slot)
-    }
-
-    /// Whether `slot` is that of a tide which counts.
-    fn holds_tide(&self, slot: ObjectKey) -> bool {
-        matches!(slot, ObjectKey::Tide(_, tide) if self.tide(tide).is_some_and(|it| it.header.id().key() == slot))
     }
 
     /// Records that objects, or the answers that have them, may be damaged from now on.
@@ -124,7 +100,7 @@ impl Oracle {
             ObjectKey::Segment(at) if struck.contains(&ObjectKey::Segment(at.next())) => {
                 at.log == write.dot.position.log && at.seq <= write.dot.position.seq
             }
-            ObjectKey::Tide(_, tide) if struck.contains(&self.copy_of(*key)) => {
+            ObjectKey::Tide(term, tide) if struck.contains(&ObjectKey::TideCopy(tide, term)) => {
                 self.tide(tide - 1).is_some_and(|it| !self.is_in(&it.header.vector, write))
             }
             _ => false,
@@ -160,10 +136,7 @@ impl Oracle {
         let is_needed = |key: &ObjectKey| match *key {
             ObjectKey::Manifest => true,
             ObjectKey::File(_) | ObjectKey::FileTwin(_) => self.keeps(*key),
-            // Where the manifest lists the terms, no reader needs a seal.
-            ObjectKey::Tide(_, tide) => {
-                tide > manifest.header.tide && (!self.is_quorum() || self.holds_tide(*key))
-            }
+            ObjectKey::Tide(_, tide) => tide > manifest.header.tide,
             ObjectKey::Segment(at) => {
                 self.holds_segment(at) && !manifest.header.vector.includes(at)
             }
@@ -187,7 +160,9 @@ impl Oracle {
                     || log.is_some_and(|log| log.acknowledged() >= at.seq)
             }
             ObjectKey::Tide(..) => !self.losses.lost_copies.contains(&key),
-            _ if let Some(slot) = self.slot_of_copy(key) => !self.losses.missing.contains(&slot),
+            ObjectKey::TideCopy(tide, term) => {
+                !self.losses.missing.contains(&ObjectKey::Tide(term, tide))
+            }
             ObjectKey::Manifest => {
                 let is_copy = |key: &ObjectKey| matches!(key, ObjectKey::ManifestCopy(_));
                 let newest_lost = self.losses.missing.iter().copied().filter(is_copy).max();
@@ -234,7 +209,7 @@ impl Oracle {
         let (ObjectKey::Tide(term, tide), newest) = (key, self.newest_tide()) else { return false };
         self.tide(tide).is_some_and(|it| it.header.term == term)
             && newest.acknowledged >= tide
-            && objects.contains(self.copy_of(newest.id().key()))
+            && objects.contains(ObjectKey::TideCopy(newest.tide, newest.term))
     }
 
     /// Whether the log has an owner who is alive and has not been stopped by a seal.

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use tidemark_bucket::format::{Entry, Manifest, MirrorManifest, Tide, Vote};
+use tidemark_bucket::format::{Entry, Manifest, MirrorManifest, Tide};
 use tidemark_bucket::{FileName, ObjectKey};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -41,11 +41,6 @@ impl MirrorOracle {
     pub fn stored_at_home(&mut self, key: ObjectKey, bytes: &Bytes) -> Result<(), Violation> {
         match key {
             ObjectKey::Manifest => _ = self.manifests.insert(xxh3_64(bytes)),
-            // A manifest counts once it is chosen, and the next may be published in its place.
-            ObjectKey::Vote(_) => {
-                let accepted = Vote::decode(key, bytes).ok().and_then(|vote| vote.accepted);
-                self.manifests.extend(accepted.map(|(_, it)| xxh3_64(&it.encode())));
-            }
             ObjectKey::File(name) | ObjectKey::FileTwin(name) => {
                 let hash = xxh3_64(bytes);
                 let first = *self.files.entry(name).or_insert(hash);

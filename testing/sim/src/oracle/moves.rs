@@ -5,13 +5,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidemark_bucket::format::{
-    Entry, Manifest, MirrorManifest, Seal, Segment, Terms, Tide, TideHeader,
-};
+use tidemark_bucket::format::{Entry, Manifest, MirrorManifest, Seal, Segment, Terms, Tide};
 use tidemark_bucket::{Nonce, ObjectKey};
 use tidemark_crdt::{LogId, Position, TideNo};
 
-use super::bucket::TideSlot;
 use super::{Oracle, Violation};
 use crate::Region;
 use crate::store::BucketId;
@@ -27,29 +24,15 @@ pub(super) struct FormerHome {
     since: TideNo,
 }
 
-impl FormerHome {
-    fn had_voter(&self) -> bool {
-        self.last.places.leaving.as_ref().is_some_and(|old| old.is_quorum())
-    }
-}
-
 impl Oracle {
     /// Returns whether the home's manifest names a quorum.
     pub fn note_if_home_has_left(&mut self) -> bool {
-        let has_left = !self.manifest().places.has_home();
+        let has_left = self.is_quorum();
         if has_left {
             let (last, quorum_terms) = (self.manifest().clone(), [Terms::AFTER_HOME].into());
             self.copies.former_home = Some(FormerHome { last, quorum_terms, since: TideNo::MAX });
         }
         has_left
-    }
-
-    /// Whether the tide `key` belongs to a sole voter, which may have become one of three since.
-    pub(super) fn is_of_sole_voter(&self, key: ObjectKey) -> bool {
-        let Some(home) = &self.copies.former_home else { return self.manifest().places.has_home() };
-        let is_earlier = |header: &TideHeader| header.placement.version < home.last.places.version;
-        home.had_voter()
-            && matches!(self.tide_slots.get(&key), Some(TideSlot::Filled(it, _)) if is_earlier(it))
     }
 
     pub(super) fn note_terms(&mut self, chosen: &Manifest) {
@@ -86,7 +69,7 @@ impl Oracle {
         }
         match key {
             ObjectKey::Tide(term, _) | ObjectKey::TideCopy(_, term)
-                if !home.had_voter() && !home.quorum_terms.contains(&term) =>
+                if !home.quorum_terms.contains(&term) =>
             {
                 if place == HOME && matches!(key, ObjectKey::Tide(..)) {
                     self.stored_tide(key, bytes)?;

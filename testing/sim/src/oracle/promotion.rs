@@ -4,7 +4,7 @@
 //! So a write that the old home takes later does not count, and may never be called saved.
 
 use bytes::Bytes;
-use tidemark_bucket::format::{Manifest, MirrorManifest, Terms};
+use tidemark_bucket::format::{Manifest, MirrorManifest};
 use tokio::time::Instant;
 
 use super::bucket::undecodable;
@@ -13,12 +13,10 @@ use crate::Region;
 use crate::machine::Process;
 use crate::store::Objects;
 
-#[derive(Clone, Default)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct Promotion {
     /// Where the home is moving, if it has a final manifest.
     target: Option<Region>,
-    /// What that final manifest holds.
-    next: Option<Manifest>,
     /// When a final manifest last stopped the database.
     stopped: Option<Instant>,
 }
@@ -30,26 +28,18 @@ impl Oracle {
         bytes: &Bytes,
         objects: &Objects,
     ) -> Result<(), Violation> {
-        let is_first = self.promotion.target.is_none();
-        self.stopped_by_final_manifest(bytes)?;
-        let next = self.promotion.next.clone().expect("it has been recorded");
-        if is_first { self.published(next, false, objects) } else { Ok(()) }
-    }
-
-    /// Records that a final manifest has stopped the database.
-    pub(super) fn stopped_by_final_manifest(&mut self, bytes: &Bytes) -> Result<(), Violation> {
         let Some(next) = MirrorManifest::decode(bytes).map_err(undecodable)?.snapshot else {
             bail!(Manifest, "the home was given a mirror's manifest");
         };
         let target = next.places.home.as_ref().and_then(|it| Region::of_bucket_url(&it.url));
-        // Only that name and the terms differ between a frozen move and a committed one.
-        let next = Some(Manifest { compactor: String::new(), terms: Terms::default(), ..next });
+        // Only that name differs between a frozen move and a committed one.
+        let next = Manifest { compactor: String::new(), ..next };
         if self.promotion.target.is_some() {
-            ensure!(next == self.promotion.next, Manifest, "the final manifest has changed");
+            ensure!(next == **self.manifest(), Manifest, "the final manifest has changed");
             return Ok(());
         }
-        self.promotion = Promotion { target, next, stopped: Some(Instant::now()) };
-        Ok(())
+        self.promotion = Promotion { target, stopped: Some(Instant::now()) };
+        self.published(next, false, objects)
     }
 
     /// Checks that the mirror in `region` may become the home.

@@ -1,18 +1,14 @@
 //! The oracle's model of a quorum, updated at every PUT and DELETE in any of its places.
 //!
 //! An entry counts once it and all before it have been in two places, and so has the carrier of a
-//! segment. One that has been in only one
-//! counts if a decision takes it: a tide for a segment, and a takeover for a tide.
-//!
-//! In a quorum of one, a tide counts once it has been in its slot and in the slot's twin.
+//! segment. One that has been in only one counts if a decision takes it: a tide
+//! for a segment, and a takeover for a tide.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidemark_bucket::format::{
-    Ballot, Manifest, MirrorManifest, Seal, Slot, Tide, TideHeader, Vote,
-};
+use tidemark_bucket::format::{Ballot, Manifest, Seal, Slot, Tide, TideHeader, Vote};
 use tidemark_bucket::{ObjectKey, Original};
 use tidemark_crdt::Position;
 use xxhash_rust::xxh3::xxh3_64;
@@ -27,14 +23,10 @@ use crate::store::{BucketId, Objects};
 pub(super) struct Copies {
     /// The hash of each entry and file, and the places that have had it.
     holders: BTreeMap<ObjectKey, (u64, BTreeSet<BucketId>)>,
-    /// Whether the quorum has only one place.
-    is_sole: bool,
-    /// The entries and files that a sole place has had in a twin, by their own keys.
-    twinned: BTreeSet<ObjectKey>,
     /// The places that have had a seal in each slot.
     seals: BTreeMap<ObjectKey, BTreeSet<BucketId>>,
-    /// The votes that have accepted each ballot. Those of a sole place are the vote and its twin.
-    accepted: BTreeMap<(u32, Ballot), BTreeSet<(BucketId, ObjectKey)>>,
+    /// The places that have accepted each ballot.
+    accepted: BTreeMap<(u32, Ballot), BTreeSet<BucketId>>,
     /// The rank of the manifest that each ballot has chosen.
     chosen: BTreeMap<(u32, Ballot), (u64, u64)>,
     /// The newest manifest that each place has had.
@@ -63,14 +55,8 @@ impl Copies {
         Ok(holders)
     }
 
-    fn majority(&self) -> usize {
-        if self.is_sole { 1 } else { 2 }
-    }
-
     fn is_stored(&self, key: ObjectKey) -> bool {
-        let has_two = |holders: &BTreeSet<_>| !self.is_sole && holders.len() >= self.majority();
-        let has_twin = |holders: &BTreeSet<_>| !holders.is_empty() && self.twinned.contains(&key);
-        self.holders.get(&key).is_some_and(|(_, holders)| has_two(holders) || has_twin(holders))
+        self.holders.get(&key).is_some_and(|(_, holders)| holders.len() >= 2)
     }
 
     /// Whether `key` has been given to some places, and not to `place`.
@@ -79,7 +65,7 @@ impl Copies {
     }
 
     pub fn is_sealed(&self, key: ObjectKey) -> bool {
-        self.seals.get(&key).is_some_and(|it| it.len() >= self.majority())
+        self.seals.get(&key).is_some_and(|places| places.len() >= 2)
     }
 }
 
@@ -101,96 +87,6 @@ impl Oracle {
         key.twin().filter(|&twin| replaces_seal && objects.is_seal(twin)).unwrap_or(key)
     }
 
-    /// As [`Self::stored_in_quorum`], for a sole voter, which now has `objects`. Its losses are followed
-    /// as those of one bucket are.
-    pub fn stored_in_sole_voter(
-        &mut self,
-        place: BucketId,
-        key: ObjectKey,
-        bytes: &Bytes,
-        sender: &Arc<Process>,
-        objects: &Objects,
-    ) -> Result<(), Violation> {
-        if let ObjectKey::Segment(_) = key {
-            return self.stored(key, bytes, sender, objects);
-        }
-        if self.stored_by_promotion(place, key, bytes, objects)? {
-            return Ok(());
-        }
-        let (counted, slot) = (self.counts_as(place, key, objects), key.original());
-        let is_seal = Seal::decode(slot, bytes).is_ok();
-        // `repair` may give a tide other bytes, once both its objects are lost.
-        if self.has_lost_both(slot) && !is_seal {
-            self.refilled(slot, bytes, objects)?;
-            self.copies.holders.entry(slot).and_modify(|(hash, _)| *hash = xxh3_64(bytes));
-        }
-        // A seal ends no term, and a takeover that cuts off a stored tide is caught at its swap.
-        if matches!(slot, ObjectKey::Tide(..)) {
-            self.losses.missing.remove(&key);
-        } else if self.note_recovery(key, bytes, sender, objects)? {
-            return Ok(());
-        }
-        self.stored_in_quorum(place, counted, bytes, sender)
-    }
-
-    /// Records a PUT if it is a step of a promotion. Returns whether that is all that it means.
-    fn stored_by_promotion(
-        &mut self,
-        place: BucketId,
-        key: ObjectKey,
-        bytes: &Bytes,
-        objects: &Objects,
-    ) -> Result<bool, Violation> {
-        match key.original() {
-            ObjectKey::Manifest if MirrorManifest::is_kind_of(bytes) => {
-                self.stopped_by_final_manifest(bytes).map(|()| true)
-            }
-            // The votes of the next list choose nothing before its manifest is stored.
-            ObjectKey::Vote(version) => Ok(version > self.manifest().places.version),
-            ObjectKey::Manifest if self.is_stopped_for_promotion() => {
-                self.end_promotion();
-                // A snapshot that was chosen and never published is given up.
-                let published = self.copies.published.values().max_by_key(|it| it.rank());
-                let last = Manifest::clone(published.expect("a world begins with a manifest"));
-                self.manifest =
-                    Some(Manifest { terms: self.manifest().terms.clone(), ..last }.into());
-                self.copies.chosen.clear();
-                self.note_copied_tides(place, objects);
-                self.chosen_in_quorum(Manifest::decode(bytes).map_err(undecodable)?).map(|()| false)
-            }
-            _ => Ok(false),
-        }
-    }
-
-    /// Notes the tides among the `objects` that a promotion has left in `place`.
-    fn note_copied_tides(&mut self, place: BucketId, objects: &Objects) {
-        for (&key, (_, holders)) in &mut self.copies.holders {
-            if key.twin().is_some_and(|twin| objects.has_entry(twin) && objects.has_entry(key)) {
-                holders.insert(place);
-                self.copies.twinned.insert(key);
-            }
-        }
-    }
-
-    /// Whether `seal` is one of the two at which a listed term has ended.
-    fn ends_term(&self, seal: ObjectKey) -> bool {
-        let mut ends = self.manifest().terms.list.windows(2);
-        ends.any(|pair| seal.original() == ObjectKey::Tide(pair[0].id, pair[1].first))
-    }
-
-    /// Records that a sole voter was told to delete `key`. Says whether it is a slot that its owner once
-    /// filled.
-    pub fn deleted_in_sole_voter(&mut self, key: ObjectKey) -> Result<bool, Violation> {
-        if let ObjectKey::Segment(_) = key {
-            return self.deleted(key);
-        }
-        self.losses.missing.remove(&key);
-        let slot = key.original();
-        let is_folded =
-            matches!(slot, ObjectKey::Tide(_, tide) if tide <= self.manifest().header.tide);
-        Ok(is_folded && self.copies.is_stored(slot))
-    }
-
     /// Records that `sender` has stored `bytes` in `place`.
     pub fn stored_in_quorum(
         &mut self,
@@ -200,10 +96,6 @@ impl Oracle {
         sender: &Arc<Process>,
     ) -> Result<(), Violation> {
         self.note_file(key, bytes);
-        let is_mark = matches!(key.original(), ObjectKey::Mark(_));
-        // A move to three voters stores its marks before it begins.
-        let is_mark = is_mark && &*sender.name != crate::world::OPERATOR;
-        ensure!(!is_mark || !self.copies.is_sole, Bounded, "a sole place has been given {key}");
         if self.stored_by_rules_of_home(place, key, bytes)? {
             return Ok(());
         }
@@ -218,8 +110,7 @@ impl Oracle {
             // A decision may take an entry that only a twin has. It makes no place a holder.
             ObjectKey::Twin(Original::Tide(term, tide) | Original::TideCopy(tide, term)) => {
                 self.copies.note_bytes(ObjectKey::Tide(term, tide), bytes)?;
-                self.note_tide(ObjectKey::Tide(term, tide), bytes)?;
-                self.note_twin(key)
+                self.note_tide(ObjectKey::Tide(term, tide), bytes)
             }
             ObjectKey::Segment(at) => {
                 self.copies.add(place, key, bytes)?;
@@ -234,10 +125,6 @@ impl Oracle {
                 self.count_stored_tides()
             }
             ObjectKey::File(_) => self.copies.add(place, key, bytes),
-            ObjectKey::FileTwin(name) if self.copies.is_sole => {
-                self.copies.twinned.insert(ObjectKey::File(name));
-                self.copies.note_bytes(ObjectKey::File(name), bytes).map(drop)
-            }
             ObjectKey::Manifest => {
                 let new = Manifest::decode(bytes).map_err(undecodable)?;
                 let is_chosen = self.manifest.as_ref().is_none_or(|it| new.rank() <= it.rank());
@@ -254,9 +141,8 @@ impl Oracle {
                 }
                 self.chosen_in_quorum(new)
             }
-            ObjectKey::Twin(Original::Vote(_)) if !self.copies.is_sole => Ok(()),
-            ObjectKey::Vote(version) | ObjectKey::Twin(Original::Vote(version)) => {
-                let vote = Vote::decode(key.original(), bytes).map_err(undecodable)?;
+            ObjectKey::Vote(version) => {
+                let vote = Vote::decode(key, bytes).map_err(undecodable)?;
                 let Some((ballot, manifest)) = vote.accepted else { return Ok(()) };
                 if ballot == Ballot::LAST {
                     let has_moved = self.manifest().places.version > version;
@@ -264,8 +150,8 @@ impl Oracle {
                     return Ok(());
                 }
                 let ballot = (version, ballot);
-                let acceptors = self.copies.accepted.entry(ballot).or_default();
-                if !acceptors.insert((place, key)) || acceptors.len() != 2 {
+                let places = self.copies.accepted.entry(ballot).or_default();
+                if !places.insert(place) || places.len() != 2 {
                     return Ok(());
                 }
                 self.copies.chosen.insert(ballot, manifest.rank());
@@ -275,19 +161,6 @@ impl Oracle {
             }
             _ => Ok(()),
         }
-    }
-
-    /// Counts the entries that have lacked only this `twin`.
-    fn note_twin(&mut self, twin: ObjectKey) -> Result<(), Violation> {
-        let slot = match twin.original() {
-            ObjectKey::TideCopy(tide, term) => ObjectKey::Tide(term, tide),
-            slot => slot,
-        };
-        if !self.is_of_sole_voter(slot) {
-            return Ok(());
-        }
-        self.copies.twinned.insert(twin.original());
-        self.count_stored_tides()
     }
 
     fn note_tide(&mut self, slot: ObjectKey, bytes: &Bytes) -> Result<(), Violation> {
@@ -317,9 +190,6 @@ impl Oracle {
 
     /// Counts the segments that the tide with `header` takes.
     fn count_gathered_segments(&mut self, header: &TideHeader) -> Result<(), Violation> {
-        if self.copies.is_sole {
-            return Ok(());
-        }
         let mut taken = header.vector.logs.iter().map(|(&log, &seq)| Position { log, seq });
         taken.try_for_each(|taken| self.count_stored_segments(taken))
     }
@@ -368,7 +238,6 @@ impl Oracle {
             }
             None => self.tides.push(TrueTide::new(header.clone())),
         }
-        self.copies.is_sole = new.places.quorum.len() == 1;
         self.note_terms(&new);
         for key in new.files().map(|file| file.key()).filter(|&it| !self.was_named_at_home(it)) {
             ensure!(self.copies.is_stored(key), Manifest, "it names {key}, which is not stored");
@@ -377,8 +246,7 @@ impl Oracle {
         self.check_history(&new)?;
         self.manifest = Some(Arc::new(new));
         self.count_stored_tides()?;
-        let is_true =
-            self.tide(header.tide).is_some_and(|tide| tide.headers().any(|it| *it == header));
+        let is_true = self.tide(header.tide).is_some_and(|tide| tide.header == header);
         ensure!(is_true, Tides, "generation {generation} has another tide {}", header.tide);
         Ok(())
     }
@@ -390,16 +258,12 @@ impl Oracle {
         key: ObjectKey,
         was_seal: bool,
     ) -> Result<(), Violation> {
-        if self.copies.is_sole && matches!(key, ObjectKey::Segment(_)) {
-            return Ok(());
-        }
         let is_repeated = !self.swept.insert(key);
         let manifest = self.manifest();
         // A reader trusts a place's 404 by that place's manifest.
         let covered_here = self.copies.published.get(&place).map_or(0, |it| it.header.tide);
         let covered_here = covered_here.max(self.last_folded_at_home());
         let is_needed = match key {
-            _ if was_seal && self.copies.is_sole && self.ends_term(key) => true,
             ObjectKey::Twin(Original::Tide(_, tide) | Original::TideCopy(tide, _)) => {
                 tide > manifest.header.tide
             }
@@ -416,7 +280,6 @@ impl Oracle {
                 tide > covered_here && self.tide(tide).is_some_and(|it| it.header.term == term)
             }
             ObjectKey::File(_) => self.keeps(key),
-            ObjectKey::FileTwin(_) => self.copies.is_sole && self.keeps(key),
             ObjectKey::Mark(list) | ObjectKey::Twin(Original::Mark(list)) => {
                 manifest.places.may_use(list)
             }

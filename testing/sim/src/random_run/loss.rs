@@ -109,8 +109,8 @@ impl Target {
                 Self::DamagedFile => world.damage_for_good(key, Damage::any(rng)),
                 _ => world.lose(key),
             }
-            if let Self::TideAndCopy = self {
-                world.lose(world.copy_of(key));
+            if let (Self::TideAndCopy, ObjectKey::Tide(term, tide)) = (self, key) {
+                world.lose(ObjectKey::TideCopy(tide, term));
             }
             if let (Self::TwoSegments, ObjectKey::Segment(at)) = (self, key) {
                 world.lose(ObjectKey::Segment(at.next()));
@@ -138,13 +138,11 @@ impl Target {
             (Self::TideAndCopy, ObjectKey::Tide(_, tide)) => {
                 is_recent(tide) && world.is_attested_by_later_copy(key)
             }
-            (
-                _,
-                ObjectKey::Tide(..)
-                | ObjectKey::TideCopy(..)
-                | ObjectKey::Twin(_)
-                | ObjectKey::Manifest,
-            ) if !world.is_attested(key) => false,
+            (_, ObjectKey::Tide(..) | ObjectKey::TideCopy(..) | ObjectKey::Manifest)
+                if !world.is_attested(key) =>
+            {
+                false
+            }
             (_, ObjectKey::File(_) | ObjectKey::FileTwin(_)) if !world.has_equal_twin(key) => false,
             (Self::File | Self::DamagedFile, _) => world.manifest().names(key),
             (Self::RecentTide, ObjectKey::Tide(_, tide)) => is_recent(tide),

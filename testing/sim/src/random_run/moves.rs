@@ -21,8 +21,7 @@ const MAX_CALM_ATTEMPTS: usize = 3;
 
 pub(super) fn run(seed: u64, plan: Plan, rng: &SimRng, level: Level) -> Report {
     let quorum = plan.quorum || rng.chance(0.5);
-    let mirrors = !quorum || plan.has_one_voter();
-    let plan = Plan { quorum, mirrors, compactors: plan.compactors.max(2), ..plan };
+    let plan = Plan { quorum, mirrors: !quorum, compactors: plan.compactors.max(2), ..plan };
     let plan = if rng.chance(0.3) { super::keyed::plan(plan, rng) } else { plan };
     // A move waits for the log of a paused replica to be retired.
     let retire_after = plan.settings.retire_after.min(Duration::from_secs(10));

@@ -17,7 +17,7 @@ use crate::oracle::{bail, ensure};
 use crate::{Node, Plan, Region, Report, SimRng, Violation, World, simulate};
 
 pub(super) fn run(seed: u64, plan: Plan, rng: &SimRng, level: Level) -> Report {
-    let plan = Plan { mirrors: true, quorum: plan.has_one_voter(), promotes: true, ..plan };
+    let plan = Plan { mirrors: true, quorum: false, promotes: true, ..plan };
     let plan = if rng.chance(0.4) { super::keyed::plan(plan, rng) } else { plan };
     match rng.chance(0.25) {
         true => simulate(seed, plan, level, force),

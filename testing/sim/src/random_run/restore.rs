@@ -80,7 +80,7 @@ async fn roll_back_under_live_processes(world: &World, backup: &Backup) -> Resul
 /// Only the manifest goes back. That may stop every process until `repair`, but may cost no write.
 async fn put_back_old_manifest(world: &World, backup: &Backup) -> Result<(), Violation> {
     super::heal(world);
-    let old = world.manifest().copy_number();
+    let old = world.manifest().generation;
     sleep(3 * world.plan().settings.snapshot_every + HALT_TIMEOUT).await;
     // Without a newer copy nothing shows the loss, and nothing that the old one needs is swept.
     if !world.objects().iter().any(|key| matches!(key, ObjectKey::ManifestCopy(it) if *it > old)) {

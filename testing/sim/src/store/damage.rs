@@ -2,7 +2,6 @@
 
 use bytes::Bytes;
 use tidemark_bucket::ObjectKey;
-use tidemark_bucket::format::Manifest;
 
 use super::{Damage, Network, Objects};
 use crate::machine::Process;
@@ -15,7 +14,7 @@ impl Network {
             let mut pristine = self.pristine.lock();
             let before = pristine.entry(key).or_insert_with(|| object.clone());
             // A place of a quorum may have got a seal in place of what was damaged earlier.
-            if (self.in_quorum() || !self.is_home()) && before.tag != object.tag {
+            if !self.is_home() && before.tag != object.tag {
                 before.clone_from(object);
             }
             damage.inject(&mut object.bytes, &self.rng);
@@ -54,7 +53,6 @@ impl Network {
         self.lost.lock().insert(key, object);
         if self.is_home() {
             self.oracle.lock().lost(key);
-            self.oracle.lock().place_has_forgotten();
         }
     }
 
@@ -62,13 +60,6 @@ impl Network {
     pub fn replace_manifest(&self, old: &Objects) {
         self.lose(ObjectKey::Manifest);
         self.replace(ObjectKey::Manifest, old);
-    }
-
-    /// Whether the manifest has come at least as far as the one that was last lost.
-    pub fn has_regained_manifest(&self) -> bool {
-        let rank = |bytes: &Bytes| Manifest::decode(bytes).ok().map(|it| it.rank());
-        let lost = self.lost.lock().get(&ObjectKey::Manifest).and_then(|it| rank(&it.bytes));
-        lost.is_some() && self.objects.lock().bytes_of(ObjectKey::Manifest).and_then(rank) >= lost
     }
 
     /// Stores `key` as it is in `old`.

@@ -36,11 +36,6 @@ impl Request {
         matches!(self, Self::Put { key, bytes, .. } if Seal::decode(original(*key), bytes).is_ok())
     }
 
-    /// Whether the request is a step in a swap of the manifest.
-    pub fn is_swap(&self) -> bool {
-        matches!(self, Self::Put { key, .. } if matches!(key.original(), ObjectKey::Manifest | ObjectKey::Vote(_)))
-    }
-
     pub(super) fn body_size(&self) -> usize {
         if let Self::Put { bytes, .. } = self { bytes.len() } else { 0 }
     }

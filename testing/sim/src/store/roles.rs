@@ -7,6 +7,5 @@ use crate::Region;
 pub(crate) struct Roles {
     /// The bucket that has the logs and the tides. In a quorum, it is the first place.
     pub home: Region,
-    /// How many places vote. It is 0 under the protocol of one bucket.
-    pub voters: usize,
+    pub is_quorum: bool,
 }

@@ -34,8 +34,7 @@ impl Buckets {
         rng: SimRng,
     ) -> Self {
         let rng = Arc::new(rng);
-        let voters = if plan.quorum { plan.voters } else { 0 };
-        let roles = Arc::new(Mutex::new(Roles { home: Region::UsEast, voters }));
+        let roles = Arc::new(Mutex::new(Roles { home: Region::UsEast, is_quorum: plan.quorum }));
         let bucket = |id @ (region, _): BucketId| SimBucket {
             network: Network::new(
                 id,
@@ -126,7 +125,7 @@ impl SimBucket {
     /// Sets the probabilities of network faults.
     pub fn set_fault_rates(&self, fault_rates: FaultRates) {
         tracing::info!("{fault_rates:?}{}", self.network.suffix());
-        if fault_rates.garbled > 0.0 && (self.network.is_home() || self.network.in_quorum()) {
+        if fault_rates.garbled > 0.0 && (self.network.is_home() || self.oracle.lock().is_quorum()) {
             self.oracle.lock().damaged();
         }
         *self.network.fault_rates.lock() = fault_rates;
@@ -154,7 +153,7 @@ impl SimBucket {
     pub fn skew_clock(&self, skew_ms: i64) {
         let suffix = self.network.suffix();
         tracing::info!("FAULT: the clock of the store{suffix} is off by {skew_ms} ms");
-        if self.network.is_home() || self.network.in_quorum() {
+        if self.network.is_home() || self.oracle.lock().is_quorum() {
             self.oracle.lock().clocks.store_skewed(skew_ms);
         }
         self.network.clock.set_skew(skew_ms);
@@ -164,7 +163,7 @@ impl SimBucket {
     pub fn damage(&self, key: ObjectKey, damage: Damage) {
         if self.network.is_home() {
             self.oracle.lock().damaged_object(key);
-        } else if self.network.in_quorum() {
+        } else if self.oracle.lock().is_quorum() {
             self.oracle.lock().damage_done = true;
         }
         self.oracle.lock().place_has_forgotten();
@@ -239,7 +238,7 @@ impl SimBucket {
 
     fn mirror(&self) -> &Network {
         assert!(
-            !self.network.is_home() || self.network.in_quorum(),
+            !self.network.is_home(),
             "the home forgets through `World`, which tells the oracle"
         );
         &self.network

@@ -164,10 +164,7 @@ impl World {
             let garbage = suspects.iter().find(|&&key| !self.may_stay(key));
             garbage.map_or(Ok(()), |key| Err(format!("{key} is still in the bucket")))
         };
-        match self.has_voters() {
-            true => self.places_recover_within(limit).await?,
-            false => self.within(limit, Promise::Bounded, is_clean).await?,
-        }
+        self.within(limit, Promise::Bounded, is_clean).await?;
 
         self.newcomer_shows_everything(self.home()).await?;
         if self.plan().mirrors {
@@ -256,7 +253,7 @@ impl World {
         }
     }
 
-    pub(super) fn may_stay(&self, key: ObjectKey) -> bool {
+    fn may_stay(&self, key: ObjectKey) -> bool {
         let is_seal = self.context.home().objects.lock().size_of(key) == Some(Seal::SIZE);
         let oracle = self.context.oracle.lock();
         match key {
@@ -269,7 +266,7 @@ impl World {
                 oracle.may_leave_segment(position, |at| objects.has_entry(ObjectKey::Segment(at)))
             }
             ObjectKey::GenerationMark(mark) => {
-                tidemark_bucket::generation_marks::is_needed(mark, oracle.manifest().copy_number())
+                tidemark_bucket::generation_marks::is_needed(mark, oracle.manifest().generation)
             }
             // A command that was interrupted while it tested the store.
             ObjectKey::Scratch(_) => true,

@@ -20,11 +20,6 @@ impl World {
         self.context.home().lose(key);
     }
 
-    /// The second object of a `slot` of the tides.
-    pub fn copy_of(&self, slot: ObjectKey) -> ObjectKey {
-        self.context.oracle.lock().copy_of(slot)
-    }
-
     /// Damages `key` until a process stores it again.
     pub fn damage_for_good(&self, key: ObjectKey, damage: Damage) {
         self.context.oracle.lock().damaged_object(key);
@@ -181,11 +176,7 @@ impl World {
     }
 
     /// Checks that `verify` notices an old manifest, and that `repair` overcomes it with no loss.
-    /// A swap may have published the newest one again, from the votes. `verify` must then find nothing.
     pub async fn recover_from_old_manifest(&self) -> Result<(), Violation> {
-        if self.has_voters() && self.context.home().has_regained_manifest() {
-            return self.is_intact().await;
-        }
         let problems = self.verify().await;
         ensure!(problems.is_ok_and(|all| !all.is_empty()), Loss, "verify trusts an old manifest");
         let findings = self.repair().await;

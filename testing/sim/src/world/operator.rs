@@ -150,21 +150,10 @@ impl World {
     }
 
     /// Puts the manifest of `backup` over the present one, and changes nothing else. The oracle
-    /// takes that for the loss of the manifest, which may cost no write. In half the runs, a sole voter's
-    /// votes go back too.
+    /// takes that for the loss of the manifest, which may cost no write.
     pub fn put_back_old_manifest(&self, backup: &Backup) {
         tracing::info!("FAULT: an old manifest is put back");
         self.context.home().replace_manifest(&backup.objects);
-        if self.has_voters() && self.rng().chance(0.5) {
-            self.put_back_old_votes(backup);
-        }
-    }
-
-    /// Puts the votes of `backup` in the bucket, if it has any.
-    pub fn put_back_old_votes(&self, backup: &Backup) {
-        let votes = ObjectKey::Vote(self.manifest().places.version).with_twin();
-        let old = votes.into_iter().filter(|&key| backup.objects.contains(key));
-        old.for_each(|key| self.put_back_old_object(backup, key));
     }
 
     /// Puts the object `key` of `backup` in the bucket, and changes nothing else.

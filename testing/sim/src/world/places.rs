@@ -32,7 +32,7 @@ impl SimContext {
     /// What a process is given as `--bucket`: all places of a quorum, or else the first home while
     /// that exists.
     pub(super) fn addresses(&self) -> Vec<Address> {
-        if !self.home().is_home() {
+        if self.home().in_quorum() {
             return self.oracle.lock().manifest().places.iter().map(Address::from).collect();
         }
         let first = Some(self.buckets.get(Region::UsEast)).filter(|it| !it.is_destroyed());
@@ -59,13 +59,8 @@ impl SimContext {
 }
 
 impl World {
-    /// Whether the places are a quorum of three by now.
+    /// Whether the places are a quorum by now.
     pub fn is_quorum(&self) -> bool {
-        !self.context.home().is_home()
-    }
-
-    /// Whether the database has voters by now, and not the protocol of one bucket.
-    pub fn has_voters(&self) -> bool {
         self.context.home().in_quorum()
     }
 
@@ -90,7 +85,7 @@ impl World {
         let env = process.env();
         let run = async move {
             let mut places = context.places(home, &process, &link);
-            if !context.home().is_home() {
+            if context.home().in_quorum() {
                 places = context.find(&process, &link).await?.places(places)?;
             }
             command(places).await

@@ -58,7 +58,7 @@ impl Machine {
         let cluster = &self.context.plan;
         let (name, tide_gap, compaction) =
             (self.name.clone(), cluster.tide_gap, cluster.compaction);
-        let found = match !self.context.home().is_home() || cluster.promotes {
+        let found = match self.context.home().in_quorum() || cluster.promotes {
             true => Some(self.context.find(process, &self.link).await?),
             false => None,
         };

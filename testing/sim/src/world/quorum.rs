@@ -20,20 +20,15 @@ impl World {
     /// Checks that within `limit` each place that is left has the snapshot, and none of the garbage
     /// that it has now. The snapshot must have stopped changing.
     pub(super) async fn places_recover_within(&self, limit: Duration) -> Result<(), Violation> {
-        let places = Region::ALL.into_iter().filter(|&it| self.bucket(it).network.in_quorum());
-        let places = places.filter(|&it| !self.bucket(it).is_destroyed());
+        let places = Region::ALL.into_iter().filter(|&it| !self.bucket(it).is_destroyed());
         let mut suspects = Vec::from_iter(places.map(|it| (it, self.bucket(it).objects())));
         let are_clean = || {
             suspects.iter_mut().try_for_each(|(region, keys)| {
                 let (manifest, objects) =
                     (self.manifest(), self.bucket(*region).network.objects.lock().clone());
                 let is_missing = |key, size| objects.size_of(key) != Some(size);
-                let objects_per_file = if self.is_quorum() { 1 } else { 2 };
-                for file in manifest.files() {
-                    let mut keys = file.name.keys().into_iter().take(objects_per_file);
-                    if let Some(key) = keys.find(|&key| is_missing(key, file.size())) {
-                        return Err(format!("{region:?} lacks {key}"));
-                    }
+                if let Some(file) = manifest.files().find(|it| is_missing(it.key(), it.size())) {
+                    return Err(format!("{region:?} lacks {}", file.key()));
                 }
                 keys.retain(|&key| objects.contains(key));
                 let garbage =
@@ -52,11 +47,9 @@ impl World {
             ObjectKey::Twin(original) => self.may_stay_in_quorum(original.key(), is_seal),
             ObjectKey::Tide(..) | ObjectKey::TideCopy(..) => is_seal,
             // These few are left from the time when the place was the home.
-            ObjectKey::NewestCopy | ObjectKey::GenerationMark(_) => !self.plan().has_three_voters(),
+            ObjectKey::NewestCopy | ObjectKey::GenerationMark(_) => !self.plan().quorum,
             ObjectKey::SavedMark(log) => !self.newest_tide().vector.is_retired(log),
             ObjectKey::File(_) => self.context.oracle.lock().keeps(key),
-            ObjectKey::FileTwin(_) if !self.is_quorum() => self.context.oracle.lock().keeps(key),
-            ObjectKey::Segment(_) if !self.is_quorum() => self.may_stay(key),
             // The owner does not wait for a silent place when it deletes its seals.
             ObjectKey::Segment(at) if is_seal => self.newest_tide().vector.is_retired(at.log),
             ObjectKey::Segment(at) => {

@@ -86,11 +86,6 @@ fn so_it_is_in_a_quorum() {
 }
 
 #[test]
-fn so_it_is_with_one_voter() {
-    flood(Plan { quorum: true, voters: 1, ..fleet_of(4) });
-}
-
-#[test]
 fn large_writes_go_on_at_their_rate_while_nobody_gathers() {
     // The replica's share would last for less than a second.
     run(fleet_of(30), async |world| {

@@ -1,5 +1,6 @@
 //! An operator adds, replaces and removes mirrors while the database is in use.
 
+use tidemark_bucket::ObjectKey;
 use tidemark_sim::Region::{London, Sydney, UsEast};
 use tidemark_sim::{Effect, Node, PartialFault, Region, Request, RequestKind, World};
 use tokio::time::{sleep, timeout};
@@ -124,7 +125,8 @@ fn a_mirror_that_is_down_can_be_removed_and_a_paused_compactor_does_not_fill_it_
         world.bucket(Sydney).empty();
         world.bucket(Sydney).heal();
         // Its next swap of the manifest would end its epoch.
-        old.link_to(UsEast).lose_requests(Request::is_swap);
+        old.link_to(UsEast)
+            .lose_requests(|it| matches!(it, Request::Put { key: ObjectKey::Manifest, .. }));
         old.resume();
         cold_reads(world, 10).await;
         assert_eq!(world.bucket(Sydney).objects(), []);

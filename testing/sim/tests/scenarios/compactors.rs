@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidemark_bucket::format::{Settings, Vote};
+use tidemark_bucket::format::Settings;
 use tidemark_bucket::{ObjectKey, Task};
 use tidemark_crdt::RowKey;
 use tidemark_replica::{Pull, Scan};
@@ -142,11 +142,8 @@ async fn race(world: &World) -> Result<(), Violation> {
     for _ in 0..6 {
         expect(world, secs(10), "one holds the epoch", || holder().is_some()).await?;
         let victim = holder().unwrap();
-        // With voters, a swap has five PUTs.
-        let mut skipped = if world.has_voters() { world.rng().below(5) } else { 0 };
-        let is_swap = move |it: &Request| {
-            it.is_swap() && skipped.checked_sub(1).map(|left| skipped = left).is_none()
-        };
+        let is_swap =
+            |request: &Request| matches!(request, Request::Put { key: ObjectKey::Manifest, .. });
         tokio::time::timeout(secs(2), victim.pause_at(false, is_swap)).await.ok();
         sleep(world.rng().millis(3_000..=4_500)).await;
         victim.resume();
@@ -165,11 +162,6 @@ fn two_compactors_race() {
 #[test]
 fn three_compactors_race() {
     run_scenario(plan(3), race);
-}
-
-fn is_promise(request: &Request) -> bool {
-    let Request::Put { key, bytes, .. } = request else { return false };
-    Vote::decode(key.original(), bytes).is_ok_and(|it| it.accepted_ballot() != Some(it.promised))
 }
 
 /// Expects the snapshot to pass the tide that is now the newest.
@@ -201,9 +193,7 @@ fn a_standby_whose_writes_land_unanswered_does_not_keep_a_healthy_compactor_out(
         let (healthy, deaf) = (&world.compactors[0], &world.compactors[1]);
         let _standby = start_standby_late(world);
         compacts_within(world, secs(20)).await?;
-        // Without the answer to a promise, no claim would land.
-        let is_put = |it: &Request| matches!(it, Request::Put { .. });
-        deaf.delay_answers(secs(3_600), move |it| is_put(it) && !is_promise(it));
+        deaf.delay_answers(secs(3_600), |request| matches!(request, Request::Put { .. }));
         healthy.shut_down().await;
         expect(world, secs(20), "it has claimed", || world.manifest().compactor == deaf.name())
             .await?;

@@ -152,7 +152,7 @@ async fn kill_gatherer_and_lose_a_tide(world: &World) {
     sleep(millis(500)).await;
     let tide = world.newest_tide().previous();
     world.lose(tide.key());
-    world.lose(world.copy_of(tide.key()));
+    world.lose(tide.copy_key());
 }
 
 #[test]

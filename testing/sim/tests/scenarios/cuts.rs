@@ -29,17 +29,13 @@ fn layouts(snapshot_every_s: u64) -> [Plan; 3] {
 
 /// The regions whose buckets decide.
 fn deciding(world: &World) -> &'static [Region] {
-    if world.plan().has_three_voters() { &Region::ALL } else { &[Region::UsEast] }
+    if world.plan().quorum { &Region::ALL } else { &[Region::UsEast] }
 }
 
 fn lose_everywhere(world: &World, is_lost: impl Fn(ObjectKey) -> bool) {
     for &region in deciding(world) {
         for key in world.bucket(region).objects().into_iter().filter(|&key| is_lost(key)) {
-            if world.plan().has_three_voters() {
-                world.bucket(region).lose(key)
-            } else {
-                world.lose(key)
-            }
+            if world.plan().quorum { world.bucket(region).lose(key) } else { world.lose(key) }
         }
     }
 }
@@ -107,14 +103,14 @@ fn repair_gives_any_lost_tides_their_own_bytes_back() {
             };
             let lost = Vec::from_iter((0..3).map(any_run));
             // A quorum's seals lead nowhere, and nothing stores them again.
-            let loses_seals = !world.plan().has_three_voters() && rng.chance(0.5);
+            let loses_seals = !world.plan().quorum && rng.chance(0.5);
             let newest = world.newest_tide();
             lose_everywhere(world, |key| match slot_of(key) {
                 Some(slot) => {
                     lost.iter().any(|run| run.contains(&slot.tide))
                         && (newest.descends_from(slot) || loses_seals)
                 }
-                None => matches!(key, ObjectKey::Cuts(..)) && !world.plan().has_three_voters(),
+                None => matches!(key, ObjectKey::Cuts(..)) && !world.plan().quorum,
             });
 
             let findings = world.repair().await.unwrap();

@@ -243,7 +243,10 @@ fn verify_does_not_take_damage_on_the_way_for_damage_in_the_logs_or_the_copies()
         drop(clients);
         world.set_fault_rates(FaultRates { garbled: 0.1, ..FaultRates::default() });
         for problem in world.verify().await.unwrap_or_default() {
-            assert!(!matches!(problem.key, ObjectKey::Segment(_) | copies!()), "{problem}");
+            assert!(
+                !matches!(problem.key, ObjectKey::Segment(_) | ObjectKey::TideCopy(..)),
+                "{problem}"
+            );
         }
         Ok(())
     });
@@ -258,14 +261,15 @@ fn a_copy_that_becomes_readable_again_does_not_replace_the_seal_that_won_its_slo
         sleep(secs(3)).await;
         let first = gatherer(world);
         let second = world.compactors.iter().find(|it| it.name() != first.name()).unwrap();
-        let is_copy = |it: &Request| matches!(it, Request::Put { key: copies!(), .. });
+        let is_copy =
+            |it: &Request| matches!(it, Request::Put { key: ObjectKey::TideCopy(..), .. });
         first.pause_at(true, is_copy).await;
         first.kill();
         london.pause();
         sleep(millis(200)).await;
         let last = world.newest_tide();
         let slot = ObjectKey::Tide(last.term, last.tide + 1);
-        world.damage(world.copy_of(ObjectKey::Tide(last.term, last.tide + 1)), Damage::FlippedBit);
+        world.damage(ObjectKey::TideCopy(last.tide + 1, last.term), Damage::FlippedBit);
         // The standby dies before it can replace the copy.
         second.pause_at(true, crate::seals_term).await;
         second.kill();

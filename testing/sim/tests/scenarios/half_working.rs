@@ -345,12 +345,10 @@ fn a_compactor_that_rarely_reaches_the_manifest_asks_for_no_handover() {
 
 #[test]
 fn compactors_that_cannot_swap_the_manifest_leave_a_takeover_to_the_replicas() {
-    let effects = [Effect::Denied, Effect::Lost, Effect::Late(millis(4_600))];
+    let denied = PartialFault::denying(RequestKind::Put, "manifest");
+    let effects = [denied.effect, Effect::Lost, Effect::Late(millis(4_600))];
     for (compactors, effect) in [2, 3].into_iter().flat_map(|n| effects.map(|it| (n, it))) {
         run_scenario(Plan { compactors, ..Plan::default() }, async |world| {
-            let hits_votes = world.has_voters() && world.rng().chance(0.5);
-            let prefix = if hits_votes { "copies/vote" } else { "manifest" };
-            let denied = PartialFault::denying(RequestKind::Put, prefix);
             all_ready(world).await?;
             world.compactors.iter().for_each(|it| it.impair(PartialFault { effect, ..denied }));
             gatherer(world).kill();

@@ -86,16 +86,21 @@ fn a_compactor_checks_for_a_rollback_however_slow_its_reads_and_listings_are() {
 /// sweeper then deleted the segments of a log whose number the new chain had given out again.
 #[test]
 fn a_swap_of_the_manifest_that_was_checked_before_a_rollback_fails_after_a_takeover() {
-    compactor_resumes_at(false, Request::is_swap, |_| ());
+    compactor_resumes_at(
+        false,
+        |it| matches!(it, Request::Put { key: ObjectKey::Manifest, .. }),
+        |_| (),
+    );
 }
 
 /// The compactor cannot learn of the rollback, so it neither stops nor undoes its swap (rule X4d).
 #[test]
 fn a_swap_from_before_a_rollback_fails_although_its_compactor_reads_no_tide_or_file() {
-    use ObjectKey::{File, FileTwin, Tide, TideCopy};
+    use ObjectKey::{File, FileTwin, Manifest, Tide, TideCopy};
     run_scenario(one_slow_compactor(), async |world| {
         let (london, compactor) = (&regions(world)[1], &world.compactors[0]);
-        roll_back_during_pause(world, false, Request::is_swap).await?;
+        let swaps = |it: &Request| matches!(it, Request::Put { key: Manifest, .. });
+        roll_back_during_pause(world, false, swaps).await?;
         compactor.lose_requests(|it| match it {
             Request::Get { key, .. } | Request::Put { key, .. } => {
                 matches!(key, File(_) | FileTwin(_) | Tide(..) | TideCopy(..))
@@ -128,7 +133,9 @@ fn a_swap_from_before_a_rollback_fails_although_the_standbys_could_not_store_the
             sleep(secs(1)).await;
             let backup = world.back_up();
             world.client().write(us_east, set("undone", "booked")).await.unwrap();
-            compactor.pause_at(false, Request::is_swap).await;
+            compactor
+                .pause_at(false, |it| matches!(it, Request::Put { key: ObjectKey::Manifest, .. }))
+                .await;
             us_east.kill();
             sleep(secs(1)).await;
             world.restore_carelessly(&backup);
@@ -324,22 +331,12 @@ fn a_replica_that_waits_behind_a_seal_which_was_rolled_back_stops() {
     run_scenario(Plan { settings, ..short_timers() }, async |world| {
         let [us_east, london, sydney] = regions(world);
         all_ready(world).await?;
-        let ended = world.manifest().terms.takeovers;
-        let publishes = move |it: &Request| match it {
-            Request::Put { key: ObjectKey::Manifest, bytes, .. } => {
-                tidemark_bucket::format::Manifest::decode(bytes).unwrap().terms.takeovers > ended
-            }
-            _ => false,
-        };
         let first = gatherer(world);
         let second = world.compactors.iter().find(|it| it.name() != first.name()).unwrap();
         [first, us_east, sydney].into_iter().for_each(Node::kill);
         sleep(millis(200)).await;
         let backup = world.back_up();
-        match world.has_voters() {
-            true => second.pause_at(true, publishes).await,
-            false => second.pause_at(true, seals_term).await,
-        }
+        second.pause_at(true, seals_term).await;
         sleep(secs(1)).await;
         // It has followed the seal. The first tides after that are undone, and later ones are not.
         london.pause();
@@ -421,7 +418,7 @@ fn a_standby_that_never_read_the_newer_manifest_stops_at_an_old_one() {
         let others = || world.nodes().filter(|it| it.name() != name);
         others().for_each(Node::pause);
         sleep(secs(3)).await;
-        let (backup, next) = (world.back_up(), world.manifest().copy_number() + 1);
+        let (backup, next) = (world.back_up(), world.manifest().generation + 1);
         let has_copy = || world.objects().contains(&ObjectKey::ManifestCopy(next));
         expect(world, secs(30), "a newer manifest has its copy", has_copy).await?;
         compactor.kill();

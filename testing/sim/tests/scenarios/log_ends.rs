@@ -99,7 +99,7 @@ fn a_log_ends_although_the_carrier_behind_its_seal_is_lost_after_a_gatherer_read
         world.client().write(us_east, set("S1", "booked")).await.unwrap_err();
         us_east.kill();
         compactor.lose_requests(|it| {
-            matches!(it, Request::Put { key: ObjectKey::Tide(..) | copies!(), .. })
+            matches!(it, Request::Put { key: ObjectKey::Tide(..) | ObjectKey::TideCopy(..), .. })
         });
         compactor.resume();
         sleep(millis(900)).await;

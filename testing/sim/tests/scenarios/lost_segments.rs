@@ -372,8 +372,9 @@ fn an_owner_stores_a_row_of_lost_segments_again_without_waiting_for_a_tide() {
         let [us_east, london, _] = regions(world);
         all_ready(world).await?;
         // Nobody can store a tide, so the oldest lost segment stays the oldest that is in none.
-        let is_tide =
-            |it: &Request| matches!(it, Request::Put { key: ObjectKey::Tide(..) | copies!(), .. });
+        let is_tide = |it: &Request| {
+            matches!(it, Request::Put { key: ObjectKey::Tide(..) | ObjectKey::TideCopy(..), .. })
+        };
         let names = ["S1", "S2", "S3"];
         world.compactors.iter().for_each(Node::kill);
         world.replicas.iter().for_each(|it| it.lose_requests(is_tide));

@@ -123,7 +123,7 @@ fn a_tide_that_is_lost_with_its_copy_is_not_sealed_but_waits_for_repair() {
         sleep(secs(3)).await;
         world.nodes().for_each(Node::kill);
         world.lose(lost);
-        world.lose(world.copy_of(ObjectKey::Tide(term, tide)));
+        world.lose(ObjectKey::TideCopy(tide, term));
 
         world.nodes().for_each(Node::start);
         sleep(secs(20)).await;
@@ -145,7 +145,7 @@ fn a_session_that_saw_a_lost_tide_does_not_go_backward_at_the_rebuilt_one() {
     const LOST: u64 = 20;
     fn is_from<const FIRST: u64>(request: &Request) -> bool {
         let (Request::Get { key, .. } | Request::Put { key, .. }) = request else { return false };
-        matches!(*key, ObjectKey::Tide(_, tide) | copies!(tide) if tide >= FIRST)
+        matches!(*key, ObjectKey::Tide(_, tide) | ObjectKey::TideCopy(tide, _) if tide >= FIRST)
     }
     let replicas = vec![ReplicaPlan::roomy(Region::UsEast, Hold::All); 3];
     run_scenario(
@@ -176,7 +176,7 @@ fn a_session_that_saw_a_lost_tide_does_not_go_backward_at_the_rebuilt_one() {
             assert_eq!(lost.tide, LOST);
             first.kill();
             world.lose(lost.key());
-            world.lose(world.copy_of(lost.key()));
+            world.lose(lost.copy_key());
             world.repair().await.unwrap();
 
             second.lose_requests(is_from::<{ LOST + 1 }>);
@@ -226,7 +226,7 @@ fn a_tide_that_waited_behind_a_free_slot_does_not_restart_the_wait_for_a_takeove
             let last = world.newest_tide();
             assert!(last.acknowledged < last.tide - 1);
             world.lose(ObjectKey::Tide(last.term, last.tide - 1));
-            world.lose(world.copy_of(ObjectKey::Tide(last.term, last.tide)));
+            world.lose(ObjectKey::TideCopy(last.tide, last.term));
             drop(clients);
 
             world.heal();
@@ -297,7 +297,7 @@ fn the_seal_before_a_term_without_tides_is_put_back() {
         let (first, old_term) = (gatherer(world), world.newest_tide().term);
         let second = world.compactors.iter().find(|it| it.name() != first.name()).unwrap();
         first.kill();
-        crate::pause_before_first_tide(world, second).await;
+        second.pause_at(true, seals_term).await;
         second.kill();
         let has_gatherer = || world.newest_tide().term != old_term;
         expect(world, secs(10), "a replica gathers", has_gatherer).await?;
@@ -337,7 +337,7 @@ fn verify_names_the_lost_seal_of_an_old_term_without_tides() {
         let (first, old_term) = (gatherer(world), world.newest_tide().term);
         let second = world.compactors.iter().find(|it| it.name() != first.name()).unwrap();
         first.kill();
-        crate::pause_before_first_tide(world, second).await;
+        second.pause_at(true, seals_term).await;
         let has_gatherer = || world.newest_tide().term != old_term;
         expect(world, secs(10), "a replica gathers", has_gatherer).await?;
         let slot = world.newest_tide().lineage.last().unwrap().tide + 1;
@@ -366,7 +366,10 @@ fn a_gatherer_that_resumes_at_a_lost_seal_does_not_fork_the_history() {
             all_ready(world).await?;
             let (old_gatherer, old_term) = (gatherer(world), world.newest_tide().term);
             let puts_tide = |it: &Request| {
-                matches!(it, Request::Put { key: ObjectKey::Tide(..) | copies!(), .. })
+                matches!(
+                    it,
+                    Request::Put { key: ObjectKey::Tide(..) | ObjectKey::TideCopy(..), .. }
+                )
             };
             old_gatherer.pause_at(false, puts_tide).await;
             let is_replaced = || world.newest_tide().term != old_term;
@@ -382,8 +385,7 @@ fn a_gatherer_that_resumes_at_a_lost_seal_does_not_fork_the_history() {
             });
             old_gatherer.resume();
             sleep(secs(3)).await;
-            assert!(world.is_seal(if world.has_voters() { world.copy_of(seal) } else { seal }));
-            assert_ne!(world.newest_tide().term, old_term);
+            assert!(world.is_seal(seal));
             world.heal();
             world.converge().await
         });
@@ -406,9 +408,7 @@ fn a_standby_that_resumes_at_a_lost_tide_does_not_seal_it() {
 
         second.resume();
         sleep(secs(3)).await;
-        let holder = if world.has_voters() { world.copy_of(slot) } else { slot };
-        assert!(world.objects().contains(&holder) && !world.is_seal(holder));
-        assert!(world.newest_tide().descends_from(TideId { tide: last.tide + 1, ..last.id() }));
+        assert!(world.objects().contains(&slot) && !world.is_seal(slot));
         world.converge().await
     });
 }
@@ -417,7 +417,8 @@ fn a_standby_that_resumes_at_a_lost_tide_does_not_seal_it() {
 fn no_tide_counts_before_it_has_a_copy() {
     run_scenario(Plan { compactors: 1, ..rare_snapshots() }, async |world| {
         all_ready(world).await?;
-        world.compactors[0].lose_requests(|it| matches!(it, Request::Put { key: copies!(), .. }));
+        world.compactors[0]
+            .lose_requests(|it| matches!(it, Request::Put { key: ObjectKey::TideCopy(..), .. }));
         applied_tide(world).await.ok();
         world.nodes().for_each(Node::kill);
         sleep(secs(1)).await;
@@ -457,9 +458,8 @@ fn a_standby_that_dies_between_its_seals_two_puts_does_not_double_the_wait() {
         second.pause_at(false, seals_term).await;
         second.kill();
         let terms = world.tally().terms;
-        // Where the manifest lists the terms, half a seal begins none.
-        let is_whole = || world.has_voters() || world.tally().terms > terms;
-        expect(world, millis(2_400), "the seal is in its slot", is_whole).await?;
+        expect(world, millis(2_400), "the seal is in its slot", || world.tally().terms > terms)
+            .await?;
         let has_gatherer = || world.newest_tide().term != old_term;
         expect(world, secs(5), "a replica gathers", has_gatherer).await
     });
@@ -490,7 +490,7 @@ fn a_standby_that_wins_a_lost_copy_has_not_won_the_slot() {
         first.pause();
         second.pause_at(false, Request::is_seal).await;
         let last = world.newest_tide();
-        let copy = world.copy_of(ObjectKey::Tide(last.term, last.tide + 1));
+        let copy = ObjectKey::TideCopy(last.tide + 1, last.term);
         first.resume();
         applied_tide(world).await?;
         world.lose(copy);
@@ -520,7 +520,7 @@ fn a_standby_that_wins_the_lost_copy_of_another_seal_begins_no_term() {
         winner.pause_at(true, seals_term).await;
         sleep(millis(300)).await;
         let last = world.newest_tide();
-        let copy = world.copy_of(ObjectKey::Tide(last.term, last.tide + 1));
+        let copy = ObjectKey::TideCopy(last.tide + 1, last.term);
         world.lose(copy);
 
         loser.resume();
@@ -541,7 +541,7 @@ fn a_standby_that_resumes_between_its_seals_two_puts_checks_the_manifest_after_t
         second.pause_at(false, seals_term).await;
         let last = world.newest_tide();
         let slot = ObjectKey::Tide(last.term, last.tide + 1);
-        world.lose(world.copy_of(ObjectKey::Tide(last.term, last.tide + 1)));
+        world.lose(ObjectKey::TideCopy(last.tide + 1, last.term));
         first.resume();
         let is_swept =
             || world.manifest().header.tide > last.tide && !world.objects().contains(&slot);
@@ -591,7 +591,7 @@ fn a_lost_tide_whose_copy_is_swept_does_not_make_old_answers_fresh() {
         let is_covered = || world.manifest().header.tide >= lost.tide;
         expect(world, secs(10), "the snapshot has it", is_covered).await?;
         // An earlier release sweeps the copy now.
-        world.lose(world.copy_of(lost.id().key()));
+        world.lose(lost.id().copy_key());
         sydney.resume();
         tells_its_age_until_it_passes(world, sydney, lost.tide, stored).await
     });
@@ -703,7 +703,7 @@ fn verify_names_a_lost_copy_and_no_other_while_tides_are_stored_and_swept() {
         all_ready(world).await?;
         let clients = Workload::default().start(world);
         let first = world.newest_tide().lineage[0];
-        let copy_of_seal = world.copy_of(ObjectKey::Tide(first.term, first.tide + 1));
+        let copy_of_seal = ObjectKey::TideCopy(first.tide + 1, first.term);
         for _ in 0..10 {
             assert_eq!(world.verify().await.unwrap(), []);
         }

@@ -3,17 +3,6 @@
 //! The oracle checks every answer in every scenario, so a scenario asserts only what is particular
 //! to it.
 
-/// Matches the second object of a slot of the tides, and may bind its number.
-macro_rules! copies {
-    () => {
-        copies!(_)
-    };
-    ($tide:pat) => {
-        tidemark_bucket::ObjectKey::TideCopy($tide, _)
-            | tidemark_bucket::ObjectKey::Twin(tidemark_bucket::Original::Tide(_, $tide))
-    };
-}
-
 mod absences;
 mod ages;
 mod backlog;
@@ -46,7 +35,6 @@ mod log_ends;
 mod lost_segments;
 mod lost_tides;
 mod mirrors;
-mod one_voter;
 mod outages;
 mod overlap;
 mod partial_outages;
@@ -138,8 +126,7 @@ fn check_each(numbers: Range<u64>, run: impl Fn(u64) -> Report + Sync) {
     });
     if let Some((number, report)) = failure.into_inner() {
         let lines: Vec<_> = report.trace.lines().collect();
-        let shown = if std::env::var("SCENARIO_TRACE").is_ok() { usize::MAX } else { TRACE_SHOWN };
-        let ending = lines[lines.len().saturating_sub(shown)..].join("\n");
+        let ending = lines[lines.len().saturating_sub(TRACE_SHOWN)..].join("\n");
         panic!("{ending}\n\nin run {number}, {report}");
     }
 }
@@ -227,16 +214,4 @@ fn gatherer(world: &World) -> &Node {
 fn seals_term(request: &tidemark_sim::Request) -> bool {
     use tidemark_bucket::ObjectKey::Tide;
     request.is_seal() && matches!(request, tidemark_sim::Request::Put { key: Tide(..), .. })
-}
-
-/// Pauses `standby` once it has begun a term, and before that term has a tide.
-async fn pause_before_first_tide(world: &World, standby: &Node) {
-    let is_tide = |it: &tidemark_sim::Request| {
-        matches!(it, tidemark_sim::Request::Put { key: ObjectKey::Tide(..) | copies!(), .. })
-            && !it.is_seal()
-    };
-    match world.has_voters() {
-        true => standby.pause_at(false, is_tide).await,
-        false => standby.pause_at(true, seals_term).await,
-    }
 }

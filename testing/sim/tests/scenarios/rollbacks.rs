@@ -130,7 +130,7 @@ fn lost_tides_that_retired_a_log_are_not_taken_for_a_rollback() {
         sleep(secs(1)).await;
         for id in (first.tide + 1..=last).map(|tide| TideId { tide, ..first }) {
             world.lose(id.key());
-            world.lose(world.copy_of(id.key()));
+            world.lose(id.copy_key());
         }
         expect(world, secs(20), "it folds them", || world.manifest().header.tide > last).await?;
         assert!(world.replicas[1..].iter().all(Node::is_ready));
@@ -145,7 +145,7 @@ async fn assert_no_file_is_lost(world: &World) {
 }
 
 fn swaps(request: &Request) -> bool {
-    matches!(request, Request::Put { key: ObjectKey::Manifest | ObjectKey::Vote(_), .. })
+    matches!(request, Request::Put { key: ObjectKey::Manifest, .. })
 }
 
 /// The swap succeeds, since the backup has the same manifest. Its snapshot covers the missing segments.
@@ -202,7 +202,7 @@ fn one_object_that_is_lost_just_before_a_swap_is_not_taken_for_a_rollback() {
                 _ => None,
             });
             let ([file, twin], tide) = (new_file.unwrap().keys(), world.newest_tide().id());
-            world.lose([file, twin, tide.key(), world.copy_of(tide.key())][lost]);
+            world.lose([file, twin, tide.key(), tide.copy_key()][lost]);
             world.compactors[0].resume();
             for _ in 0..2 {
                 next_snapshot(world).await?;
@@ -310,12 +310,11 @@ fn first_other<'a>(world: &'a World, node: &Node) -> &'a Node {
     world.replicas.iter().find(|it| it.name() != node.name()).unwrap()
 }
 
-/// The first swap only changes the manifest's revision. A voter has a promise and an acceptance too.
+/// The first swap only changes the manifest's revision.
 #[test]
 fn a_rollback_just_before_either_swap_of_a_snapshot_leaves_it_with_all_its_files() {
-    for earlier_swaps in 0..4 {
+    for earlier_swaps in 0..2 {
         run_scenario(Plan { compactors: 1, ..Plan::default() }, async |world| {
-            let earlier_swaps = if world.has_voters() { earlier_swaps } else { earlier_swaps % 2 };
             all_ready(world).await?;
             next_snapshot(world).await?;
             sleep(secs(8)).await;
@@ -394,7 +393,7 @@ fn tides_that_are_lost_with_their_copies_are_not_taken_for_a_rollback() {
         sleep(secs(1)).await;
         for id in (first.tide..=last).map(|tide| TideId { tide, ..first }) {
             world.lose(id.key());
-            world.lose(world.copy_of(id.key()));
+            world.lose(id.copy_key());
         }
         expect(world, secs(20), "it folds them", || world.manifest().header.tide > last).await?;
         assert!(world.replicas.iter().all(Node::is_ready));
@@ -488,7 +487,7 @@ fn processes_that_start_on_an_old_manifest_and_an_old_pointer_begin_no_second_hi
         run_scenario(short_timers(), async |world| {
             let [us_east, london, _] = regions(world);
             all_ready(world).await?;
-            let copy = || ObjectKey::ManifestCopy(world.manifest().copy_number());
+            let copy = || ObjectKey::ManifestCopy(world.manifest().generation);
             expect(world, secs(5), "it has a copy", || world.objects().contains(&copy())).await?;
             let (backup, copy) = (world.back_up(), copy());
             save(world, us_east, "later").await.unwrap();
@@ -496,7 +495,6 @@ fn processes_that_start_on_an_old_manifest_and_an_old_pointer_begin_no_second_hi
             world.nodes().for_each(Node::kill);
             sleep(secs(1)).await;
             world.put_back_old_manifest(&backup);
-            world.put_back_old_votes(&backup);
             world.put_back_old_object(&backup, ObjectKey::NewestCopy);
             if has_old_copy {
                 world.put_back_old_object(&backup, copy);

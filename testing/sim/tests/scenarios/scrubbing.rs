@@ -5,7 +5,8 @@ use tidemark_sim::{Damage, Node};
 use tokio::time::sleep;
 
 use crate::{
-    all_ready, expect, files_and_twins, gatherer, run_scenario, secs, set, short_timers, shows,
+    all_ready, expect, files_and_twins, gatherer, run_scenario, seals_term, secs, set,
+    short_timers, shows,
 };
 
 #[test]
@@ -16,7 +17,7 @@ fn the_seal_of_an_old_term_and_its_copy_are_put_back() {
         let (first, old_term) = (gatherer(world), world.newest_tide().term);
         let second = world.compactors.iter().find(|it| it.name() != first.name()).unwrap();
         first.kill();
-        crate::pause_before_first_tide(world, second).await;
+        second.pause_at(true, seals_term).await;
         second.kill();
         expect(world, secs(10), "a replica gathers", || world.newest_tide().term != old_term)
             .await?;
@@ -26,7 +27,7 @@ fn the_seal_of_an_old_term_and_its_copy_are_put_back() {
         assert_eq!(world.alarms(), 0);
 
         let is_seal = |key: &ObjectKey| {
-            matches!(*key, ObjectKey::Tide(_, it) | copies!(it) if it == slot)
+            matches!(*key, ObjectKey::Tide(_, it) | ObjectKey::TideCopy(it, _) if it == slot)
                 && world.is_seal(*key)
         };
         let seals = Vec::from_iter(world.objects().into_iter().filter(is_seal));

@@ -32,9 +32,7 @@ pub(super) async fn end_move(places: &Places, progress: &dyn Progress) -> Result
             return Err(OVERTAKEN);
         }
         progress.begin("sealing", None);
-        if !old.has_home() {
-            copy_seals(places, &covering, old).await?;
-        }
+        copy_seals(places, &covering, old).await?;
         quorum.close_votes(&covering).await?;
     }
     let end = |it: &mut Manifest| _ = it.places.leaving.take_if(|leaving| **leaving == *old);

@@ -30,7 +30,7 @@ use crate::{Error, Progress, Result};
 #[crate::boxed]
 pub async fn make_quorum(places: &Places, progress: &dyn Progress) -> Result<Changed> {
     let old = places.home().manifest().await?.value;
-    if old.places.has_home() {
+    if !old.places.is_quorum() {
         let list = Vec::from_iter(old.places.iter().cloned());
         if list.len() != PlaceList::QUORUM_SIZE {
             return Err(Error::BadPlaces(format!(
@@ -45,7 +45,7 @@ pub async fn make_quorum(places: &Places, progress: &dyn Progress) -> Result<Cha
         };
         // The swap of a rival, or of an interrupted run, may land meanwhile.
         if let Err(error) = prepare.await
-            && places.has_home()
+            && places.quorum().is_none()
         {
             return Err(error);
         }
@@ -164,7 +164,7 @@ async fn begin_move(places: &Places, from: &PlaceList, to: &[PlaceInfo]) -> Resu
     if begun.places.quorum != to {
         return Err(OVERTAKEN);
     }
-    if from.has_home() {
+    if !from.is_quorum() {
         // If an older manifest is put back at home, this copy stops a process that finds it there.
         home.store_copy_at_home(&begun).await?;
     }

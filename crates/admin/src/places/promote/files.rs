@@ -10,7 +10,6 @@ use tidemark_history::pin;
 use tidemark_places::Places;
 
 use crate::Progress;
-use crate::store::copy_key;
 
 const CONCURRENCY: usize = 16;
 
@@ -87,14 +86,9 @@ pub(super) async fn copy_loss_reports(home: &Bucket, to: &Bucket) -> Result<()> 
     stream::iter(Vec::from_iter(copies)).buffer_unordered(CONCURRENCY).try_collect().await
 }
 
-/// Stores `bytes` in the slot `key` of the home that will have `manifest`. A tide's slot gets its copy too.
-pub(super) async fn put_slot(
-    to: &Bucket,
-    manifest: &Manifest,
-    key: ObjectKey,
-    bytes: Bytes,
-) -> Result<()> {
+/// Stores `bytes` in the slot `key`, and in its copy if it has one.
+pub(super) async fn put_slot(to: &Bucket, key: ObjectKey, bytes: Bytes) -> Result<()> {
     let ObjectKey::Tide(term, tide) = key else { return to.put(key, bytes).await };
-    let copy = to.put(copy_key(&manifest.places, TideId { term, tide }), bytes.clone());
+    let copy = to.put(TideId { term, tide }.copy_key(), bytes.clone());
     futures::try_join!(copy, to.put(key, bytes)).map(drop)
 }

@@ -7,7 +7,7 @@
 use futures::future::join_all;
 use tidemark_bucket::format::{Manifest, MirrorManifest, PlaceInfo, PlaceList};
 use tidemark_bucket::{Bucket, Error as BucketError, Nonce, ObjectKey, Versioned};
-use tidemark_places::{ANSWER_TIMEOUT, Places, Root, stop_votes};
+use tidemark_places::{ANSWER_TIMEOUT, Places, Root};
 use tokio::time::timeout;
 
 use super::{MAX_ATTEMPTS, Promoted, TOO_SLOW, Target};
@@ -17,7 +17,7 @@ use crate::{Error, Result};
 /// Fails unless the database of `manifest` can move to `target`.
 pub(super) fn check_is_mirror(manifest: &Manifest, target: &Target<'_>) -> Result<()> {
     match &manifest.places {
-        list if !list.has_home() => Err(unfit(target.place, "the places have become a quorum")),
+        list if list.is_quorum() => Err(unfit(target.place, "the places have become a quorum")),
         list if list.mirrors.contains(target.place) => Ok(()),
         _ => Err(unfit(target.place, "it is no longer a mirror")),
     }
@@ -34,8 +34,7 @@ pub(super) async fn freeze(
             let is_ours = |it: &&Manifest| it.places.home.as_ref() == Some(target.place);
             let next = last.value.snapshot.as_ref().filter(is_ours);
             let next = next.ok_or_else(|| unfit(old, last.value.not_the_home()))?;
-            return with_last_terms(home, Manifest { compactor: String::new(), ..next.clone() })
-                .await;
+            return Ok(Manifest { compactor: String::new(), ..next.clone() });
         }
         let found =
             home.get_versioned(ObjectKey::Manifest).await?.ok_or(BucketError::NoDatabase)?;
@@ -50,24 +49,6 @@ pub(super) async fn freeze(
     Err(TOO_SLOW)
 }
 
-/// Closes the votes of the `home` whose final manifest holds `next`, and adds the terms that they have
-/// chosen meanwhile. A gatherer does not wait until its term is published.
-async fn with_last_terms(home: &Bucket, mut next: Manifest) -> Result<Manifest> {
-    if next.places.is_quorum() && Some(next.terms.last_id()) != next.claim {
-        let accepted = stop_votes(home, next.places.version - 1).await?;
-        let newer = accepted.map(|it| it.terms.clone());
-        if let Some(mut terms) = newer.filter(|it| it.takeovers > next.terms.takeovers) {
-            // A later snapshot may have let terms go that this one needs.
-            let earlier = next.terms.list.iter().take_while(|it| !terms.list.contains(it));
-            let earlier =
-                Vec::from_iter(earlier.filter(|it| it.first <= terms.list[0].first).copied());
-            terms.list.splice(..0, earlier);
-            next.terms = terms;
-        }
-    }
-    Ok(next)
-}
-
 /// Makes the move to `next` one that cannot be undone. The copy keeps `repair` from putting an earlier
 /// manifest back.
 pub(super) async fn commit(old: &PlaceInfo, home: &Bucket, next: &Manifest) -> Result<()> {
@@ -75,7 +56,7 @@ pub(super) async fn commit(old: &PlaceInfo, home: &Bucket, next: &Manifest) -> R
     for _ in 0..MAX_ATTEMPTS {
         match Root::read_or_final(home).await? {
             Root::Mirror(it) if it.value == committed => {
-                let copy = ObjectKey::ManifestCopy(next.copy_number());
+                let copy = ObjectKey::ManifestCopy(next.generation);
                 return Ok(home.put(copy, committed.encode()).await?);
             }
             Root::Mirror(it) if it.value.frozen().is_some_and(|it| it.claim == next.claim) => {
@@ -139,7 +120,6 @@ pub(super) async fn undo(
     last: &Versioned<MirrorManifest>,
     next: &Manifest,
 ) -> Result<()> {
-    let next = with_last_terms(&target.bucket.for_database(next.database), next.clone()).await?;
     let manifest = next.moved_to(target.place, next.places.mirrors.clone());
     match target.publish(&manifest, &last.revision).await? {
         true => Ok(()),

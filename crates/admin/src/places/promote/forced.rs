@@ -10,10 +10,8 @@ use bytes::Bytes;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_bucket::format::{Entry, History, Manifest, PlaceInfo, PlaceList, Retention, Seal};
-use tidemark_bucket::format::{
-    Features, MirrorManifest, Terms, Tide, TideHeader, TideId, invariants,
-};
-use tidemark_bucket::{Bucket, Nonce, ObjectKey, Prefix, Versioned, has_one_voter};
+use tidemark_bucket::format::{MirrorManifest, Tide, TideHeader, TideId, invariants};
+use tidemark_bucket::{Bucket, Nonce, ObjectKey, Prefix, Versioned};
 use tidemark_places::{ANSWER_TIMEOUT, Places, Root};
 use tokio::time::timeout;
 
@@ -69,22 +67,13 @@ pub(super) async fn promote(
         return Ok(Promoted::WouldLose(salvage));
     }
 
-    let mut manifest = Manifest {
+    let manifest = Manifest {
         database: Nonce(target.bucket.env().random()),
         retention: Retention::default(),
         // The pins are manifests of the old database.
         history: History::default(),
         ..base.moved_to(target.place, Vec::new())
     };
-    if !has_one_voter() && !base.places.has_home() {
-        manifest.places.quorum.clear();
-        (manifest.features, manifest.terms) = (Features::usual(), Terms::default());
-    }
-    let later = tides.iter().map(|(header, _)| header.id());
-    let chain = Vec::from_iter(base.header.chain().chain(later));
-    if manifest.places.is_quorum() {
-        manifest.end_terms_at(&chain, Nonce(target.bucket.env().random()));
-    }
     let to = &target.bucket.for_database(manifest.database);
     if old_home.is_some() {
         let (database, name) = (base.database, target.place.name.clone());
@@ -93,9 +82,7 @@ pub(super) async fn promote(
         to.put(ObjectKey::Predecessor, predecessor.encode()).await?;
     }
     let sources = Vec::from_iter(survivors.iter().map(|it| &it.bucket));
-    let tides = tides.into_iter().map(|(header, bytes)| (header.id().key(), bytes));
-    let slots = tides.chain(seals_of(&manifest, &chain));
-    let slots = slots.map(|(key, bytes)| put_slot(to, &manifest, key, bytes));
+    let slots = slots_of(&base.header, tides).map(|(key, bytes)| put_slot(to, key, bytes));
     futures::try_join!(
         stream::iter(Vec::from_iter(slots)).buffer_unordered(COPY_CONCURRENCY).try_collect::<()>(),
         copy_missing(base.files().cloned().collect(), base, &sources, to, progress),
@@ -105,7 +92,7 @@ pub(super) async fn promote(
         let Versioned { revision, .. } =
             held.ok_or_else(|| unfit(target.place, "it has been emptied"))?;
         // Another command has come first.
-        if matches!(target.read_root().await?, Root::Home(it) if it.places.has_home()) {
+        if matches!(target.read_root().await?, Root::Home(it) if !it.places.is_quorum()) {
             return Ok(Promoted::AlreadyHome);
         }
         if target.publish(&manifest, &revision).await? {
@@ -173,8 +160,7 @@ async fn read_tides(survivors: &[Survivor], base: &TideHeader) -> Result<Vec<Ear
     let mut holders = BTreeMap::<_, Vec<_>>::new();
     for ((survivor, _), listed) in folders.iter().zip(listings) {
         for object in listed {
-            if let ObjectKey::Tide(term, tide) | ObjectKey::TideCopy(tide, term) =
-                object.key.original()
+            if let ObjectKey::Tide(term, tide) | ObjectKey::TideCopy(tide, term) = object.key
                 && tide > base.tide
             {
                 holders.entry((tide, term)).or_default().push((&survivor.bucket, object.key));
@@ -217,16 +203,16 @@ fn proven_tides(base: &TideHeader, found: &[EarlyTide]) -> Vec<EarlyTide> {
     chain
 }
 
-/// The seals that end the terms of the tides in `chain`, in the database that begins with `manifest`.
-fn seals_of(manifest: &Manifest, chain: &[TideId]) -> Vec<(ObjectKey, Bytes)> {
-    if manifest.places.is_quorum() {
-        return manifest.terms.seals().map(|key| (key, Seal::FINAL.encode(key))).collect();
-    }
+/// The objects that lead to `base` from the terms before it, and on through `tides`.
+fn slots_of(base: &TideHeader, tides: Vec<EarlyTide>) -> impl Iterator<Item = (ObjectKey, Bytes)> {
+    let later = tides.iter().map(|(header, _)| header.id());
+    let ids = Vec::from_iter(base.lineage.iter().copied().chain([base.id()]).chain(later));
     let seal = |pair: &[TideId]| {
         let key = TideId { tide: pair[0].tide + 1, ..pair[0] }.key();
         (pair[0].term != pair[1].term).then(|| (key, Seal { successor: pair[1].term }.encode(key)))
     };
-    chain.windows(2).filter_map(seal).collect()
+    let seals = Vec::from_iter(ids.windows(2).filter_map(seal));
+    tides.into_iter().map(|(header, bytes)| (header.id().key(), bytes)).chain(seals)
 }
 
 #[cfg(test)]

@@ -116,7 +116,7 @@ pub async fn promote(
         given.check(place, database, &list)?;
     }
     match &root {
-        Root::Home(manifest) if !manifest.places.has_home() => {
+        Root::Home(manifest) if manifest.places.is_quorum() => {
             return last_place::promote(places, manifest, &target, consent, progress).await;
         }
         Root::Home(manifest) if manifest.places.home.as_ref() == Some(place) => {
@@ -167,7 +167,7 @@ pub async fn promote(
             .filter(|it| it.list.iter().any(|it| it == place))
             .max_by_key(|it| it.list.version)
         {
-            Some(Survivor { list, snapshots, .. }) if !list.has_home() => {
+            Some(Survivor { list, snapshots, .. }) if list.is_quorum() => {
                 let manifest = snapshots.last().expect("a place of a quorum has a manifest");
                 return last_place::promote(places, manifest, &target, consent, progress).await;
             }
@@ -280,13 +280,6 @@ impl Target<'_> {
         // A client halts if such a swap comes first, so this has its own.
         let home = places.connect(self.place)?.into();
         let settled = Box::pin(read_before_change(&home, is_home)).await;
-        // A final manifest does not go through the votes, so the published one needs a new revision too.
-        if let Some(held) = self.bucket.get_versioned(ObjectKey::Manifest).await?
-            && let Ok(manifest) = Manifest::decode(&held.value)
-        {
-            let marked = manifest.encode_marked(Nonce(places.env().random()));
-            self.bucket.swap(ObjectKey::Manifest, marked, &held.revision).await?;
-        }
         match self.read_root().await? {
             Root::Home(it) if is_home(&it) => settled.map(|_| Root::Home(it)),
             root => Ok(root),

@@ -24,7 +24,7 @@ use tokio::time::timeout;
 
 use super::files::{copy_loss_reports, copy_missing, named_files};
 use super::final_manifest::{check_is_mirror, commit, freeze};
-use super::slots::{Sealed, copy_kept_tides, copy_slot, seal_log, seal_tides};
+use super::slots::{copy_kept_tides, copy_slot, seal_log, seal_tides};
 use super::{
     COPY_CONCURRENCY, MAX_ATTEMPTS, Promoted, Promotion, TOO_SLOW, Target, is_mirror_before,
 };
@@ -74,10 +74,10 @@ impl Promotion<'_> {
     }
 
     /// Steps 3 to 5, which give the target its first `manifest`.
-    async fn finish(&self, old: &PlaceInfo, home: &Bucket, frozen: Manifest) -> Result<Promoted> {
+    async fn finish(&self, old: &PlaceInfo, home: &Bucket, manifest: Manifest) -> Result<Promoted> {
         let Self { target, progress, .. } = *self;
         let to = &target.bucket.for_database(self.database);
-        let Sealed { manifest, head, slots: tides } = seal_tides(home, frozen).await?;
+        let (head, tides) = seal_tides(home, &manifest).await?;
         let logs = head.vector.logs.keys().map(|&log| seal_log(home, &head, log));
         let segments = try_join_all(Vec::from_iter(logs)).await?.concat();
         let (files, sources) = (named_files(&home.into(), &manifest).await?, [to, home]);
@@ -102,8 +102,7 @@ impl Promotion<'_> {
             }
             // If the mirror is emptied during the copies, the swap fails.
             let Some(revision) = self.mark_as_mirror(root, old, &manifest).await? else { continue };
-            let slots =
-                tides.iter().chain(&segments).map(|&key| copy_slot(home, to, &manifest, key));
+            let slots = tides.iter().chain(&segments).map(|&key| copy_slot(home, to, key));
             futures::try_join!(
                 stream::iter(Vec::from_iter(slots))
                     .buffer_unordered(COPY_CONCURRENCY)
@@ -132,8 +131,8 @@ impl Promotion<'_> {
         let to = self.places.connect(new).map_err(|it| unfit(new, it))?.for_database(self.database);
         let Ok(Ok(root)) = timeout(ANSWER_TIMEOUT, Root::read(&to)).await else { return Ok(()) };
         if matches!(&root, Root::Mirror(it) if is_mirror_before(&it.value, next.places.version)) {
-            let Sealed { manifest, head, .. } = seal_tides(former, next.clone()).await?;
-            if !may_have_lost_writes(former, &to, &root, &manifest, seal_after(&head)).await? {
+            let (head, _) = seal_tides(former, next).await?;
+            if !may_have_lost_writes(former, &to, &root, next, seal_after(&head)).await? {
                 let why = format!("the home is moving to {new}; promote that to finish the move");
                 return Err(unfit(self.target.place, why));
             }
@@ -196,7 +195,7 @@ async fn may_have_lost_writes(
     let is_frozen =
         matches!(Root::read(home).await?, Root::Mirror(it) if it.value.frozen().is_some());
     let is_committed = match root {
-        Root::Mirror(_) => home.head(ObjectKey::ManifestCopy(next.copy_number())).await?.is_some(),
+        Root::Mirror(_) => home.head(ObjectKey::ManifestCopy(next.generation)).await?.is_some(),
         _ => !is_frozen,
     };
     Ok(is_committed && !to.head(last_seal).await?.is_some_and(may_be_seal))
@@ -205,12 +204,9 @@ async fn may_have_lost_writes(
 /// Fails if the database has damage that only `repair` at the old home can get past.
 async fn check_can_move(home: &Bucket, manifest: &Manifest, target: &Target<'_>) -> Result<()> {
     check_is_mirror(manifest, target)?;
-    // This comes first, since the votes would hide that the published manifest is an old one.
-    home.manifest().await?;
-    home.require_listed_copies().await?;
     let walk = Walk::to_end(&home.into(), &mut ()).await?;
     if walk.problem().is_some() || !walk.head.damaged_logs.is_empty() {
         return Err(Error::BadPlaces("the home has damaged objects; run `tidemark repair`".into()));
     }
-    Ok(())
+    Ok(home.require_listed_copies().await?)
 }

@@ -1,25 +1,21 @@
 //! Sealing the slots of the old home, and copying them (rule M10 in `docs/protocol.md`).
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_bucket::format::{
-    Manifest, Seal, Segment, Slot, Term, Tide, TideHeader, TideId, may_be_seal,
+    Manifest, Seal, Segment, Slot, Tide, TideHeader, TideId, may_be_seal,
 };
 use tidemark_bucket::{Bucket, Error as BucketError, Nonce, ObjectKey, Prefix, read_confirmed};
 use tidemark_crdt::{LogId, Position};
-use tidemark_log::{
-    LogEnd, NoSegment, claim_slot, last_acknowledged_after, read_segment, seal_log_at,
-};
-use tidemark_places::Verdict;
+use tidemark_log::{LogEnd, NoSegment, claim_slot, read_segment, seal_log_at};
 
 use super::COPY_CONCURRENCY;
 use super::files::put_slot;
+use crate::Result;
 use crate::walk::{Visitor, Walk};
-use crate::{Result, Store};
 
 /// Copies the tides that the snapshot of `manifest` covers and `keep` has left, for the watches and
 /// the history. A mirror has only those that the gatherer's one PUT has reached.
@@ -59,54 +55,13 @@ impl Visitor for Passed {
     }
 }
 
-/// The tides of a home whose last term is sealed.
-pub(super) struct Sealed {
-    /// The new home's first manifest, which lists the term after that seal.
-    pub manifest: Manifest,
-    /// The header of the last tide.
-    pub head: Arc<TideHeader>,
-    /// The slots that the new home needs.
-    pub slots: Vec<ObjectKey>,
-}
-
-/// Seals the last term of the `home` whose final manifest holds `next`.
-pub(super) async fn seal_tides(home: &Bucket, mut next: Manifest) -> Result<Sealed> {
+/// Seals the last term. Returns the last tide, and the slots that the new home needs.
+pub(super) async fn seal_tides(
+    home: &Bucket,
+    manifest: &Manifest,
+) -> Result<(TideHeader, Vec<ObjectKey>)> {
     // No gatherer has this term, so no mirror has been sent a tide of it.
-    let successor = next.claim.ok_or_else(|| BucketError::lost(ObjectKey::Manifest))?;
-    if !next.places.is_quorum() {
-        return seal_chain(home, next, successor).await;
-    }
-    let store = &Store::from(home).assuming(&next)?;
-    let (quorum, mut passed) = (store.quorum().expect("it has a voter"), Passed::default());
-    let mut walk = Walk::after(store, next.clone().into(), &mut passed).await?;
-    loop {
-        if let Some(problem) = walk.problem() {
-            return Err(BucketError::from(&problem).into());
-        }
-        let slot = TideId { term: walk.term(), tide: walk.head.tide + 1 };
-        if slot.term == successor {
-            break;
-        }
-        let was_filled = last_acknowledged_after(quorum, slot).await? >= slot.tide;
-        if !was_filled
-            && let Verdict::Sealed = quorum.seal_slot::<Tide>(slot.key(), Seal::FINAL).await?
-        {
-            let last = *next.terms.last().expect("a voter's manifest lists its terms");
-            next.terms.list.push(Term { id: successor, first: slot.tide, ..last });
-            next.terms.takeovers += 1;
-            break;
-        }
-        walk.read_to_end(store, &mut passed).await?;
-        if walk.head.tide < slot.tide && walk.damage.is_none() {
-            return Err(BucketError::lost(slot.key()).into());
-        }
-    }
-    let slots = passed.tides.into_iter().chain(next.terms.seals()).collect();
-    Ok(Sealed { manifest: next, head: walk.head, slots })
-}
-
-/// As [`seal_tides`], where each seal names the next term.
-async fn seal_chain(home: &Bucket, manifest: Manifest, successor: Nonce) -> Result<Sealed> {
+    let successor = manifest.claim.ok_or_else(|| BucketError::lost(ObjectKey::Manifest))?;
     let mut passed = Passed::default();
     let mut walk = Walk::after(&home.into(), manifest.clone().into(), &mut passed).await?;
     while !walk.terms.contains(&successor) {
@@ -120,7 +75,7 @@ async fn seal_chain(home: &Bucket, manifest: Manifest, successor: Nonce) -> Resu
     let ends = manifest.header.lineage.iter().copied().chain(passed.term_ends);
     let seals = ends.chain([walk.head.id()]).map(|end| seals_after(home, end, successor));
     let seals = try_join_all(Vec::from_iter(seals)).await?.concat();
-    Ok(Sealed { manifest, head: walk.head, slots: [passed.tides, seals].concat() })
+    Ok((TideHeader::clone(&walk.head), [passed.tides, seals].concat()))
 }
 
 /// The seals that lead from the tide `end` to a term with a tide, or to the term `last`.
@@ -185,30 +140,13 @@ async fn read_slot_or_copy(
     Ok(None)
 }
 
-/// The bytes of the tide `id`, from its slot, its adopted copy, or the twin of either.
-async fn read_tide(home: &Bucket, id: TideId) -> Result<Bytes, BucketError> {
-    for key in [id.key(), id.copy_key()].into_iter().flat_map(ObjectKey::with_twin) {
-        match read_confirmed(home, key, |bytes| Slot::<Tide>::decode(id.key(), bytes)).await {
-            Ok(Some((Slot::Filled(_), bytes))) => return Ok(bytes),
-            Ok(_) | Err(BucketError::Corrupt { .. }) => {}
-            Err(error) => return Err(error),
-        }
-    }
-    Err(BucketError::lost(id.key()))
-}
-
 /// Copies the slot `key`. It may hold an early tide that did not count, so it is overwritten.
 pub(super) async fn copy_slot(
     from: &Bucket,
     to: &Bucket,
-    manifest: &Manifest,
     key: ObjectKey,
 ) -> Result<(), BucketError> {
     let bytes = match key {
-        _ if manifest.terms.seals().any(|it| it == key) => Seal::FINAL.encode(key),
-        ObjectKey::Tide(term, tide) if manifest.places.is_quorum() => {
-            read_tide(from, TideId { term, tide }).await?
-        }
         ObjectKey::Tide(term, tide) => {
             let found = read_slot_or_copy(from, TideId { term, tide }).await?;
             found.ok_or_else(|| BucketError::lost(key))?.1
@@ -220,5 +158,5 @@ pub(super) async fn copy_slot(
             Err(error) => return Err(error),
         },
     };
-    put_slot(to, manifest, key, bytes).await
+    put_slot(to, key, bytes).await
 }

@@ -32,7 +32,6 @@ use tidemark_bucket::format::{Ballot, Manifest, Vote};
 use tidemark_bucket::{Backoff, Bucket, Error, ObjectKey, Register, Result, Task};
 use tokio::time::{Instant, timeout};
 
-pub use self::moves::stop_votes;
 use self::rules::Request;
 use self::votes::Held;
 use super::fence::FENCE_DELAY;
@@ -133,9 +132,7 @@ impl Quorum {
 
     /// Step 1 of a swap. It disturbs nobody, and may be done early.
     pub async fn read_votes(&self) -> Result<Votes> {
-        let check = self.own().bucket().check_before_promise();
-        let (votes, _) = futures::join!(self.read_votes_to(Purpose::Prepare), check);
-        votes
+        self.read_votes_to(Purpose::Prepare).await
     }
 
     /// As [`Self::read_votes`], but a slow place is waited for only before step 3. So the promise can be won
@@ -181,13 +178,6 @@ impl Quorum {
             Some(chosen) => self.learn_and_publish(chosen).await,
             None => Ok(()),
         }
-    }
-
-    /// Learns of a manifest that is chosen, and that nobody has been able to publish (rule X6d).
-    pub async fn learn_unpublished(&self) -> Result<()> {
-        let votes = self.read_votes_to(Purpose::Observe).await?;
-        let chosen = self.chosen_if(&votes, |it| it.rank() > votes.known.rank()).await;
-        chosen.map_or(Ok(()), |it| self.own().bucket().learn_manifest(it))
     }
 
     /// When to give up on the swap of at least this `priority` that `votes` show between its steps.
@@ -264,7 +254,6 @@ impl Quorum {
         can_follow: impl Fn(&Manifest) -> bool,
         on_turn: impl FnOnce(),
     ) -> Result<Option<Promise>> {
-        self.own().bucket().check_before_promise().await?;
         if votes.intact().all(|vote| vote.accepted.is_none()) {
             self.announce_move(&votes.newest(self.own().bucket())?).await?;
         }
@@ -357,10 +346,7 @@ impl Quorum {
             async move {
                 let held = Held::apply(place.bucket(), key, last_seen, &request, is_wanted).await?;
                 // A vote that was rolled back may have forgotten a higher promise (rule Q34).
-                if matches!(request, Request::Accept(..))
-                    && held.grants(&request)
-                    && !place.is_sole()
-                {
+                if matches!(request, Request::Accept(..)) && held.grants(&request) {
                     place.note_progress();
                     place.check().await?;
                 }
@@ -420,23 +406,13 @@ impl Quorum {
         None
     }
 
-    /// All four steps, for a manifest that replaces the generation before its own. `check` comes after
-    /// the promise.
-    async fn swap(
-        &self,
-        new: Manifest,
-        check: BoxFuture<'_, Result<()>>,
-    ) -> Result<Option<Arc<Manifest>>> {
-        let is_newest = self.own().bucket().check_before_promise();
-        let (votes, ()) = futures::try_join!(self.read_votes_to(Purpose::Prepare), is_newest)?;
+    /// All four steps, for a manifest that replaces the generation before its own.
+    async fn swap(&self, new: Manifest) -> Result<Option<Arc<Manifest>>> {
+        let votes = self.read_votes().await?;
         let can_follow = |chosen: &Manifest| chosen.generation < new.generation;
-        let promise = if self.own().is_sole() && rules::opens(votes.intact(), &votes.known, &new) {
-            Some(Promise { ballot: Ballot::default(), found: votes.known.clone(), votes })
-        } else {
-            self.promise(votes, USUAL_PRIORITY, can_follow).await?
+        let Some(promise) = self.promise(votes, USUAL_PRIORITY, can_follow).await? else {
+            return Ok(None);
         };
-        let Some(promise) = promise else { return Ok(None) };
-        check.await?;
         let mut is_ours = false;
         let change =
             |found: &Manifest| rules::next_generation(found, new).inspect(|_| is_ours = true);
@@ -469,8 +445,7 @@ impl Register for QuorumRegister {
         &'a self,
         caller: &'a Bucket,
         new: Manifest,
-        check: BoxFuture<'a, Result<()>>,
     ) -> BoxFuture<'a, Result<Option<Arc<Manifest>>>> {
-        async move { self.of(caller).swap(new, check).await }.boxed()
+        async move { self.of(caller).swap(new).await }.boxed()
     }
 }

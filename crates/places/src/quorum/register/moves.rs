@@ -5,25 +5,13 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use tidemark_bucket::format::{Ballot, Manifest, Vote};
-use tidemark_bucket::{Bucket, ObjectKey, Result};
+use tidemark_bucket::{ObjectKey, Result};
 
-use super::{CROWDED_PRIORITY, Held};
+use super::CROWDED_PRIORITY;
 use crate::quorum::{Kind, Place, Quorum};
 
 /// An operator's swap does not wait for a compactor's snapshots, which may follow without a pause.
 const OPERATOR_PRIORITY: u8 = CROWDED_PRIORITY + 1;
-
-/// Makes the votes of the sole voter `home` refuse every ballot in the list `version`. Returns the last
-/// manifest that they have accepted.
-pub async fn stop_votes(home: &Bucket, version: u32) -> Result<Option<Arc<Manifest>>> {
-    let (key, mut last) =
-        (ObjectKey::Vote(version), Vote { promised: Ballot::LAST, accepted: None });
-    // The second round gives both objects what only one may have accepted.
-    for _ in 0..2 {
-        last = Held::read(home, key).await?.raise_to(home, key, &last).await?.vote.unwrap_or(last);
-    }
-    Ok(last.accepted.map(|(_, manifest)| manifest))
-}
 
 impl Quorum {
     /// Publishes what `change` makes of the newest manifest, whichever that is. Returns the manifest

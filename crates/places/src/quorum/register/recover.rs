@@ -34,7 +34,7 @@ impl Quorum {
         let database = self.own().bucket().for_database(known.database);
         database.learn_manifest(known)?;
         let quorum = self.map_clients(|it| it.sharing_database_with(&database));
-        let mut votes = quorum.read_votes_to(Purpose::Prepare).await?;
+        let mut votes = quorum.read_votes().await?;
         for (index, mut held) in Vec::from_iter(votes.held.iter().map(|(at, it)| (at, it.clone())))
         {
             held.vote.get_or_insert_with(Vote::default);

@@ -93,17 +93,6 @@ pub(super) fn newest<'a>(
     }
 }
 
-/// Whether `new` may have the lowest ballot, which every vote has promised from its start (rule Q9). That
-/// ballot has one value in each list: its first manifest, marked as opened.
-pub(super) fn opens<'a>(
-    mut votes: impl Iterator<Item = &'a Vote>,
-    known: &Manifest,
-    new: &Manifest,
-) -> bool {
-    let opened = || Manifest { generation: known.generation + 1, opened: true, ..known.clone() };
-    !known.opened && votes.all(|vote| vote.promised == Ballot::default()) && *new == opened()
-}
-
 /// `new`, if it is the generation after `found`. A takeover may have come since it was made.
 pub(super) fn next_generation(found: &Manifest, new: Manifest) -> Option<Manifest> {
     let terms = found.terms.after_snapshot(new.header.tide);

@@ -70,7 +70,7 @@ impl Buckets {
         let list = places.home().known_manifest().map(|(known, _)| known.places.clone());
         if let Some(list) = list.filter(|it| self.list.as_ref() != Some(it)) {
             *self = Self { list: Some(list.clone()), ..Self::default() };
-            match places.quorum().filter(|_| !list.has_home()) {
+            match places.quorum() {
                 Some(quorum) => self.add_quorum(places, quorum, list.is_moving()),
                 None => self.add_home_and_mirrors(places, list.home, uses_every_mirror),
             }

@@ -187,7 +187,7 @@ impl Fleet {
             let bytes = self.http.get(url).send().await?.bytes().await?;
             lists.extend(Manifest::decode(&bytes).map(|it| it.places));
         }
-        let newest = lists.into_iter().filter(|it| !it.has_home()).max_by_key(|it| it.version);
+        let newest = lists.into_iter().filter(|it| it.is_quorum()).max_by_key(|it| it.version);
         Ok(newest.map(|it| it.quorum.iter().map(ToString::to_string).collect()))
     }
 
