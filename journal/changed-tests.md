@@ -1643,7 +1643,7 @@ With one bucket's protocol, these tests inject what they did. None has had a sec
 
 ## One voter is removed
 
-The scenario module `one_voter`, `backlog::so_it_is_with_one_voter`, three unit tests or assertions about a sole place, two models and three planted bugs are deleted with [the mode](one-protocol.md#why-it-was-removed) that they tested.
+The scenario module `one_voter`, `backlog::so_it_is_with_one_voter`, a unit test of a sole place, two models and three planted bugs are deleted with [the mode](one-protocol.md#why-it-was-removed) that they tested.
 The tests of the three sections above that had a branch for one voter are as they were before it. One of the commands' tests, `a_tide_with_a_seal_for_its_second_object_gets_a_copy`, stays.
 
 ## After flow control and carriers were merged

@@ -15,9 +15,9 @@ Until the switch, it was a third protocol in everything that ships, and no user 
 
 | `experiments/count_code.py` | The last release, `4b6f65b7` | With one voter, `79223a66` | Without it |
 |---|--:|--:|--:|
-| Shipped lines | 110,132 | 118,214 | @L |
-| Timers | 473 | 492 | @T |
-| Adaptive rules | 42 | 48 | @R |
+| Shipped lines | 110,132 | 118,214 | 116,989 |
+| Timers | 473 | 492 | 492 |
+| Adaptive rules | 42 | 48 | 48 |
 
 The aim was 4,000 lines and 60 timers fewer than that release. The other growth since then is from other work.
 

@@ -100,10 +100,10 @@ impl History {
 impl Holders {
     async fn read(store: &Store, quorum: &Quorum, key: ObjectKey) -> Result<Self> {
         let read = |key| store.read_each(quorum, key);
-        let copies = async { OptionFuture::from(copy_key(key).map(read)).await.transpose() };
+        let read_if = async |key: Option<_>| OptionFuture::from(key.map(read)).await.transpose();
         let (slots, twins, copies) =
-            futures::try_join!(read(key), read(key.with_twin()[1]), copies)?;
-        let copies = copies.unwrap_or_default();
+            futures::try_join!(read(key), read_if(key.twin()), read_if(copy_key(key)))?;
+        let (twins, copies) = (twins.unwrap_or_default(), copies.unwrap_or_default());
         let silent = quorum.places().len() - slots.len();
         Ok(Self { key, majority: quorum.majority(), silent, slots, copies, twins })
     }
