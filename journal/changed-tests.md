@@ -1655,3 +1655,11 @@ This has had no second reader yet.
 | `gatherers_that_die_during_a_long_upload_after_a_slow_download…` | Seeds 0 and 5 of 48 each have one takeover of over 2 s. They passed before flow control and the other late changes were merged. The cause was not traced. | **Looser.** The other 46 seeds run as before. Those two are an expected failure. |
 | `random_moves_keep_every_promise` | Seed 7 passes since a gatherer's tides are excused while no majority answers. That may be luck. | All 8 seeds are ordinary again. |
 | `commands_do_not_stall_beside_a_slow_or_destroyed_place` | Seed 4 took 24 s for 22, and passes since the same changes. The cause was not traced. | Unchanged. |
+
+## A proxy that delayed the writes which it was to time
+
+This has had no second reader yet.
+
+| Test | Why | Strictness |
+|---|---|---|
+| `plain_writes_wait_for_a_long_takeover.py` | It failed in about one run of five on a loaded machine. It sent all requests of the replica through a proxy in Python, to hold back a few. A Sydney reader sends 200 to 600 a second, so the proxy queued, the reader fell behind and sent more. Of 96 loaded runs, none failed, but 8 had refusals, and one write took 2.4 s. The slow writes and refusals that were traced came before the seal. The stores now hold the takeover back, and the slowest write of 16 such runs took 0.4 s. | The same 3 s. The 14 s count from the seal, and no longer from the gatherer's death. It also checks that the takeover was held back. |
