@@ -1662,4 +1662,4 @@ This has had no second reader yet.
 
 | Test | Why | Strictness |
 |---|---|---|
-| `plain_writes_wait_for_a_long_takeover.py` | It failed in about one run of five on a loaded machine. It sent all requests of the replica through a proxy in Python, to hold back a few. A Sydney reader sends 200 to 600 a second, so the proxy queued, the reader fell behind and sent more. Of 96 loaded runs, none failed, but 8 had refusals, and one write took 2.4 s. The slow writes and refusals that were traced came before the seal. The stores now hold the takeover back, and the slowest write of 16 such runs took 0.4 s. | The same 3 s. The 14 s count from the seal, and no longer from the gatherer's death. It also checks that the takeover was held back. |
+| `plain_writes_wait_for_a_long_takeover.py` | It failed in about one run of five on a loaded machine. It sent all requests of the replica through a proxy in Python, to hold back a few. A Sydney reader sends 200 to 600 a second, so the proxy queued, the reader fell behind and sent more. Of 80 loaded runs, none failed, but 9 had refusals, and one write took 2.4 s. The slow writes and refusals that were traced came before the seal. The stores now hold the takeover back, and the slowest write of 16 such runs took 0.4 s. | The same 3 s. The 14 s count from the seal, and no longer from the gatherer's death. It also checks that the takeover was held back. |
