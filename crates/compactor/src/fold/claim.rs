@@ -20,6 +20,31 @@ const QUORUM_MARGIN: Duration = Duration::from_secs(3);
 const CLAIM_PRIORITY: u8 = 2;
 const POLL_INTERVAL: Duration = Duration::from_millis(400);
 
+/// What a standby has seen of the compactor that holds the epoch.
+#[derive(Default)]
+struct Holder {
+    /// That epoch, and the index of the place beside which its compactor has gathered.
+    gathered_in: Option<(u64, usize)>,
+}
+
+impl Holder {
+    /// Whether the compactor of `manifest` has been lost with its region: the process of `task` has taken its
+    /// place as the gatherer, and its bucket is silent. Each tide that is not folded meanwhile is one that
+    /// the region must fetch from another when it returns.
+    fn is_lost(&mut self, task: &FoldTask, manifest: &Manifest) -> bool {
+        let last = task.progress.borrow().header.clone();
+        if last.gatherer.name == manifest.compactor {
+            self.gathered_in = Some((manifest.epoch, last.placement.home));
+            return false;
+        }
+        let is_silent = |(epoch, home): (u64, usize)| {
+            let place = task.main_places.quorum().and_then(|it| it.places().get(home));
+            epoch == manifest.epoch && place.is_some_and(|it| it.is_silent(Kind::Read))
+        };
+        last.gatherer.name == task.name && self.gathered_in.is_some_and(is_silent)
+    }
+}
+
 impl FoldTask {
     /// Returns the first manifest of an epoch that is certainly ours. Before `not_before`, this
     /// only polls the manifest. It waits `extra_wait` longer than other standbys.
@@ -38,6 +63,7 @@ impl FoldTask {
         let mut claimed_generation = None;
         // The generation and epoch of a swap that the silent compactor may have left unfinished.
         let mut last_swap = None;
+        let mut holder = Holder::default();
         loop {
             let asked = Instant::now();
             match self.bucket.manifest().await {
@@ -54,10 +80,12 @@ impl FoldTask {
                     }
                     vacant_since =
                         manifest.value.is_vacant().then(|| vacant_since.unwrap_or(since));
+                    let timeout = match holder.is_lost(self, &manifest.value) {
+                        true => Duration::ZERO,
+                        false => takeover_timeout(&manifest.value),
+                    };
                     let has_timed_out = asked - vacant_since.unwrap_or(since)
-                        >= takeover_timeout(&manifest.value)
-                            + extra_wait
-                            + self.head_start_of_others();
+                        >= timeout + extra_wait + self.head_start_of_others();
                     // A quorum's claim completes such a swap, which is then no sign of life.
                     let is_quiet = has_timed_out || last_swap.take() == Some((*generation, *epoch));
                     if asked >= not_before
