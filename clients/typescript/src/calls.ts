@@ -38,6 +38,7 @@ interface WireRow {
   registers: Record<string, Json>;
   counters: Record<string, number | bigint>;
   sets: Record<string, string[]>;
+  ranks?: Record<string, number | bigint>;
 }
 
 interface WirePage {
@@ -172,9 +173,14 @@ function pageOf(table: string, body: unknown): Page {
   return { rows: rows.map(rowOf), next, tooLarge: too_large.map((key) => new RowId(table, key)) };
 }
 
-function rowOf({ table, key, registers, counters, sets }: WireRow): Row {
-  const exact = Object.entries(counters).map(([name, count]) => [name, BigInt(count)] as const);
-  return new Row(table, key, bare(registers), bare(Object.fromEntries(exact)), bare(sets));
+function rowOf({ table, key, registers, counters, sets, ranks }: WireRow): Row {
+  const shownRanks = ranks && bigints(ranks);
+  return new Row(table, key, bare(registers), bigints(counters), bare(sets), shownRanks);
+}
+
+function bigints(numbers: Record<string, number | bigint>): Record<string, bigint> {
+  const exact = Object.entries(numbers).map(([name, number]) => [name, BigInt(number)] as const);
+  return bare(Object.fromEntries(exact));
 }
 
 /** A field may be called `constructor`, so its absence must not show what `Object` has. */

@@ -40,9 +40,15 @@ export class RowId {
     readonly key: string,
   ) {}
 
-  /** Gives a register any JSON value. Of two concurrent values, the later one wins. */
-  set(field: string, value: unknown): Op {
-    return this.#op("set", { field, value });
+  /**
+   * Gives a register any JSON value. Of two concurrent values, the later one wins. With a `rank`, a
+   * signed 64-bit integer, the highest wins instead, in any order of arrival.
+   */
+  set(field: string, value: unknown, options: { rank?: number | bigint | undefined } = {}): Op {
+    // A rank in place of the options would be dropped.
+    if (typeof options !== "object") throw new TypeError("give a rank as `{ rank }`");
+    if (options.rank === undefined) return this.#op("set", { field, value });
+    return this.#op("set", { field, value, rank: exact(options.rank, "rank") });
   }
 
   /** Takes a register's value away. */
@@ -158,17 +164,30 @@ export class RowId {
 }
 
 /** A larger `number` has already been rounded. */
-function exact(count: number | bigint): number | bigint {
+function exact(count: number | bigint, what = "count"): number | bigint {
   // A replica does not take -0 for an integer.
   if (typeof count === "bigint" || Number.isSafeInteger(count)) return count || 0;
-  throw new RangeError(`a count must be a safe integer or a bigint, and this is ${count}`);
+  throw new RangeError(`a ${what} must be a safe integer or a bigint, and this is ${count}`);
 }
 
 /**
- * A row. Registers, counters and sets have separate names, and sets come sorted. The three objects
- * have no prototype.
+ * A row. Registers, counters and sets have separate names, and sets come sorted. The objects of its
+ * fields have no prototype.
  */
 export class Row extends HasBigints {
+  /**
+   * The ranks of the registers that have one. Without any, this is inherited, and so is left out of
+   * the row's JSON.
+   */
+  declare readonly ranks: Readonly<Partial<Record<string, bigint>>>;
+
+  static {
+    Object.defineProperty(this.prototype, "ranks", {
+      value: Object.freeze(Object.create(null)),
+      writable: true,
+    });
+  }
+
   constructor(
     readonly table: string,
     readonly key: string,
@@ -176,8 +195,10 @@ export class Row extends HasBigints {
     /** Always `bigint`, since a counter has up to 128 bits. */
     readonly counters: Partial<Record<string, bigint>>,
     readonly sets: Partial<Record<string, string[]>>,
+    ranks?: Row["ranks"],
   ) {
     super();
+    if (ranks) this.ranks = ranks;
   }
 
   /** The row's name, with which to change it. */

@@ -11,8 +11,9 @@ const keep = (object) => handles.push(object) - 1;
 const id = ({ table, key }) => new RowId(table, key);
 const ms = (seconds) => (seconds === undefined ? undefined : 1000 * seconds);
 
-function op({ op, field, value, by, member, after_s, ...row }) {
-  const last = { set: value, incr: by, add: member, remove: member }[op];
+function op({ op, field, value, by, member, after_s, rank, ...row }) {
+  if (op === "set") return id(row).set(field, value, { rank });
+  const last = { incr: by, add: member, remove: member }[op];
   if (op === "unset_counter") return id(row).unsetCounter(field);
   return op === "expire" ? id(row).expire(after_s) : id(row)[op](field, last);
 }

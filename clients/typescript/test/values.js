@@ -38,4 +38,11 @@ const shown = (large) => {
 };
 assert.deepEqual(JSON.parse(JSON.stringify([row])), [shown("1152921504606846976")]);
 assert.deepEqual(parseJson(stringifyJson(row)), shown(2n ** 60n));
+
+assert.equal(row.ranks.constructor, undefined);
+for (const rank of [1.5, 2 ** 53, null, "1"]) assert.throws(() => id.set("v", 1, { rank }), /rank/);
+assert.throws(() => id.set("v", 1, 7), /rank/);
+await db.write([counted.set("v", 1, { rank: -0 })]);
+const ranked = (await db.get(counted)).value;
+assert.deepEqual([ranked.ranks.v, JSON.parse(JSON.stringify(ranked)).ranks], [0n, { v: 0 }]);
 db.close();

@@ -225,7 +225,7 @@ fn excerpt(grant: &Grant, ops: &[Op]) -> (Box<RawValue>, usize) {
 
 fn describe(change: &Change) -> String {
     match change {
-        Change::Set { field, .. } => format!("set {field}"),
+        Change::Set { field, .. } | Change::SetRanked { field, .. } => format!("set {field}"),
         Change::Unset { field } => format!("unset {field}"),
         Change::Incr { field, .. } => format!("incr {field}"),
         Change::UnsetCounter { field } => format!("unset_counter {field}"),

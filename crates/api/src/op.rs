@@ -1,7 +1,8 @@
 //! The operations of a write, as JSON.
 
+use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
-use tidemark_crdt::{Batch, Change, CheckedOp, Invalid, Json, RowKey, Text};
+use tidemark_crdt::{Batch, Change, CheckedOp, Invalid, Json, Rank, RowKey, Text};
 
 /// The `op` of a [`JsonOp`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,6 +37,9 @@ pub struct JsonOp {
     /// For `set`.
     #[serde(default, deserialize_with = "present", skip_serializing_if = "Option::is_none")]
     pub value: Option<Json>,
+    /// For `set`, and optional.
+    #[serde(default, deserialize_with = "rank", skip_serializing_if = "Option::is_none")]
+    pub rank: Option<Rank>,
     /// For `incr`.
     #[serde(default, deserialize_with = "present", skip_serializing_if = "Option::is_none")]
     pub by: Option<i64>,
@@ -54,6 +58,16 @@ pub fn present<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
     T::deserialize(from).map(Some)
 }
 
+fn rank<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Rank>, D::Error> {
+    let json = Json::deserialize(from)?;
+    json.as_str().parse().map(Some).map_err(|_| {
+        D::Error::custom(format!(
+            "`rank` takes an integer from -2^63 to 2^63 - 1, and not {:.50}",
+            json.as_str()
+        ))
+    })
+}
+
 /// Checks `ops` against every limit, and makes them one write.
 pub fn parse_batch(ops: impl IntoIterator<Item = JsonOp>) -> Result<Batch, Invalid> {
     Batch::of_checked(ops.into_iter().map(JsonOp::into_checked))
@@ -63,8 +77,11 @@ impl JsonOp {
     fn into_checked(self) -> Result<CheckedOp, Invalid> {
         use OpKind::*;
         let (table, key) = (&self.table, &self.key);
+        if self.rank.is_some() && self.op != Set {
+            return Err(Invalid::Malformed("only `set` takes a `rank`".into()));
+        }
         let change = match (self.op, self.field, self.value, self.by, self.member, self.after_s) {
-            (Set, Some(field), Some(value), None, None, None) => Change::Set { field, value },
+            (Set, Some(field), Some(value), None, None, None) => Change::set(field, value, self.rank),
             (Unset, Some(field), None, None, None, None) => Change::Unset { field },
             (Incr, Some(field), None, Some(by), None, None) => Change::Incr { field, by },
             (UnsetCounter, Some(field), None, None, None, None) => Change::UnsetCounter { field },
@@ -80,7 +97,7 @@ impl JsonOp {
                 // An invalid table or key is reported first.
                 RowKey::new(table, key)?;
                 let takes = match kind {
-                    Set => "`set` takes `table`, `key`, `field` and `value`",
+                    Set => "`set` takes `table`, `key`, `field`, `value` and perhaps `rank`",
                     Unset => "`unset` takes `table`, `key` and `field`",
                     Incr => "`incr` takes `table`, `key`, `field` and `by`",
                     UnsetCounter => "`unset_counter` takes `table`, `key` and `field`",
@@ -118,6 +135,22 @@ mod tests {
     }
 
     #[test]
+    fn a_rank_is_a_signed_64_bit_integer() {
+        let with = |rank: &str| {
+            batch(&format!(
+                r#"[{{"op":"set","table":"t","key":"k","field":"f","value":1,"rank":{rank}}}]"#
+            ))
+        };
+        for rank in [i64::MIN, 0, i64::MAX] {
+            let expected = Change::set("f".into(), Json::of(&1).unwrap(), Some(rank));
+            assert_eq!(with(&rank.to_string()).unwrap().ops()[0].change, expected);
+        }
+        for bad in ["9223372036854775808", "1.0", "1e3", "\"1\"", "null", "true", "[1]"] {
+            assert!(with(bad).unwrap_err().contains("`rank` takes an integer"), "{bad}");
+        }
+    }
+
+    #[test]
     fn null_is_a_value() {
         assert!(batch(r#"[{"op":"set","table":"t","key":"k","field":"f","value":null}]"#).is_ok());
     }
@@ -129,6 +162,7 @@ mod tests {
             (r#"[{"op":"set","table":"t","key":"k","field":"f"}]"#, "`set` takes"),
             (r#"[{"op":"delete","table":"t","key":"k","field":"f"}]"#, "`delete` takes"),
             (r#"[{"op":"delete","table":"t","key":"k","when":1}]"#, "unknown field"),
+            (r#"[{"op":"unset","table":"t","key":"k","field":"f","rank":1}]"#, "only `set`"),
             (r#"[{"op":"expire","table":"t","key":"k"}]"#, "`expire` takes"),
             (r#"[{"op":"expire","table":"t","key":"k","after_s":86400000000}]"#, "at most"),
             (r#"[{"op":"set","table":"t","key":"k","field":"_expires","value":[1]}]"#, "Unix"),

@@ -80,6 +80,7 @@ pub(crate) async fn read(
 
 fn append(mut row: Row, page: Row) -> Row {
     row.registers.extend(page.registers);
+    row.ranks.extend(page.ranks);
     row.counters.extend(page.counters);
     for (name, members) in page.sets {
         row.sets.entry(name).or_default().extend(members);

@@ -20,8 +20,14 @@ pub(crate) struct Ops {
 }
 
 impl Ops {
-    fn is_full(&self) -> bool {
-        self.count >= limits::OPS || self.size >= MAX_WRITE_SIZE
+    /// An `unset` may be the first half of lowering a rank, which must be one write.
+    fn is_full_for(&self, next: &Change) -> bool {
+        let last = self.rows.last().and_then(|(_, changes)| changes.last());
+        match (last, next) {
+            (Some(Change::Unset { .. }), Change::SetRanked { .. }) => false,
+            (_, Change::Unset { .. }) if self.count + 1 >= limits::OPS => true,
+            _ => self.count >= limits::OPS || self.size >= MAX_WRITE_SIZE,
+        }
     }
 
     /// About the memory that the write takes in a replica.
@@ -38,13 +44,13 @@ impl Ops {
     pub fn split(row: &RowId, changes: impl Iterator<Item = Change>) -> Vec<Self> {
         let mut writes = Vec::new();
         for change in changes {
-            if writes.last().is_none_or(Self::is_full) {
+            if writes.last().is_none_or(|last: &Self| last.is_full_for(&change)) {
                 writes.push(Self { rows: vec![(row.clone(), Vec::new())], ..Self::default() });
             }
             let last = writes.last_mut().expect("there is one");
             last.count += 1;
             last.counts |= addend(&change).is_some();
-            last.size += OP_OVERHEAD + row.table.len() + row.key.len() + size_of_change(&change);
+            last.size += OP_OVERHEAD + row.table.len() + row.key.len() + change.size();
             last.rows[0].1.push(change);
         }
         writes
@@ -79,6 +85,9 @@ impl Ops {
 pub(crate) fn encode(rows: &[(RowId, Vec<Change>)]) -> Vec<Op> {
     let op = |row: &RowId, change: &Change| match change {
         Change::Set { field, value } => row.set_json(field, value.clone()),
+        Change::SetRanked { field, ranked } => {
+            row.set_json(field, ranked.value.clone()).rank(ranked.rank)
+        }
         Change::Unset { field } => row.unset(field),
         Change::Incr { field, by } => row.incr(field, *by),
         Change::UnsetCounter { field } => row.unset_counter(field),
@@ -87,20 +96,6 @@ pub(crate) fn encode(rows: &[(RowId, Vec<Change>)]) -> Vec<Op> {
         Change::Delete => row.delete(),
     };
     rows.iter().flat_map(|(row, changes)| changes.iter().map(move |it| op(row, it))).collect()
-}
-
-/// The bytes of a change's name and value.
-fn size_of_change(change: &Change) -> usize {
-    match change {
-        Change::Set { field, value } => field.len() + value.as_str().len(),
-        Change::Unset { field } | Change::Incr { field, .. } | Change::UnsetCounter { field } => {
-            field.len()
-        }
-        Change::Add { field, member } | Change::Remove { field, member } => {
-            field.len() + member.len()
-        }
-        Change::Delete => 0,
-    }
 }
 
 pub(crate) fn changes_counter(change: &Change) -> bool {

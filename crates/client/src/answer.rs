@@ -21,6 +21,9 @@ pub struct Row {
     pub counters: BTreeMap<String, i128>,
     /// The row's sets, none of which is empty.
     pub sets: BTreeMap<String, BTreeSet<String>>,
+    /// The ranks of the registers that have one.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub ranks: BTreeMap<String, i64>,
 }
 
 impl Row {

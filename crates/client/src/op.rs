@@ -35,6 +35,13 @@ impl Op {
         Self { json, invalid: None }
     }
 
+    /// Gives a [`set`](RowId::set) a rank. The value with the highest rank wins, in any order of
+    /// arrival. A write with a rank on any other operation is invalid.
+    pub fn rank(mut self, rank: i64) -> Self {
+        self.json.rank = Some(rank);
+        self
+    }
+
     pub(crate) fn check(&self) -> Result<(), Error> {
         self.invalid.clone().map_or(Ok(()), |why| Err(Error::Usage(why)))
     }
@@ -104,7 +111,7 @@ impl RowId {
     fn op(&self, op: OpKind, field: Option<&str>) -> JsonOp {
         let (table, key) = (self.table.as_str().into(), self.key.as_str().into());
         let field = field.map(Into::into);
-        JsonOp { op, table, key, field, value: None, by: None, member: None, after_s: None }
+        JsonOp { op, table, key, field, value: None, rank: None, by: None, member: None, after_s: None }
     }
 }
 

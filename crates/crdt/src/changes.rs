@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 
-use crate::{Json, Row, Text, TideNo};
+use crate::{Json, Rank, Row, Text, TideNo};
 
 /// Changes to one row.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -15,6 +15,9 @@ pub struct RowChanges {
     /// The registers that were set.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub set: BTreeMap<Text, Json>,
+    /// The ranks of those that have one. Another has lost its rank, if it had one.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub ranks: BTreeMap<Text, Rank>,
     /// The registers that were cleared.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub unset: Vec<Text>,
@@ -48,7 +51,7 @@ impl Row {
         let unset_counters = self.counters.into_sorted().filter(|(_, it)| it.is_unset());
         changes.unset_counter = unset_counters.map(|(field, _)| field).collect();
         for (field, register) in self.registers.into_sorted() {
-            changes.note_register(&field, register.value().cloned());
+            changes.note_register(&field, register.value().cloned().map(|it| (it, register.rank())));
         }
         for (field, set) in self.sets.into_sorted() {
             for (member, state) in set.into_members() {
@@ -61,19 +64,25 @@ impl Row {
 
 impl RowChanges {
     /// Splits what some writes asked for into the changes that lead from the row `before` them to the
-    /// row `after` them, and those that lost. Both rows need only what those writes had not seen.
+    /// row `after` them, and those that lost. Both rows need only what those writes had not seen,
+    /// except in registers with ranks.
     pub fn split(self, before: &Row, after: &Row) -> (Self, Self) {
         let (mut made, mut lost) =
             (Self { deleted: self.deleted, ..Self::default() }, Self::default());
         let before = if self.deleted { &Row::default() } else { before };
         let unset = self.unset.into_iter().map(|field| (field, None));
-        for (field, asked) in self.set.into_iter().map(|it| (it.0, Some(it.1))).chain(unset) {
-            let now = after.register(&field);
+        let set = self.set.into_iter().map(|(field, value)| {
+            let rank = self.ranks.get(&field).copied();
+            (field, Some((value, rank)))
+        });
+        for (field, asked) in set.chain(unset) {
+            let shown = |row: &Row| Some((row.register(&field)?.clone(), row.rank(&field)));
+            let now = shown(after);
             // A write that loses still replaces what it has seen, which may uncover another value.
-            if now == asked.as_ref() || now != before.register(&field) {
-                made.note_register(&field, now.cloned());
+            if now == asked || now != shown(before) {
+                made.note_register(&field, now.clone());
             }
-            if now != asked.as_ref() {
+            if now != asked {
                 lost.note_register(&field, asked);
             }
         }
@@ -110,9 +119,12 @@ impl RowChanges {
         *self == Self::default()
     }
 
-    fn note_register(&mut self, field: &Text, value: Option<Json>) {
+    fn note_register(&mut self, field: &Text, value: Option<(Json, Option<Rank>)>) {
         match value {
-            Some(value) => drop(self.set.insert(field.clone(), value)),
+            Some((value, rank)) => {
+                self.set.insert(field.clone(), value);
+                self.ranks.extend(rank.map(|rank| (field.clone(), rank)));
+            }
             None => self.unset.push(field.clone()),
         }
     }
@@ -131,7 +143,10 @@ impl RowChanges {
         if self.deleted {
             return self;
         }
-        self.set.retain(|field, value| part.set.get(field) != Some(value));
+        self.set.retain(|field, value| {
+            (part.set.get(field), part.ranks.get(field)) != (Some(value), self.ranks.get(field))
+        });
+        self.ranks.retain(|field, _| self.set.contains_key(field));
         self.unset.retain(|field| !part.unset.contains(field));
         self.unset_counter.retain(|field| !part.unset_counter.contains(field));
         for (field, by) in &part.incr {

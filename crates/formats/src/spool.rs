@@ -90,6 +90,8 @@ impl Spool {
             file.read_exact(&mut size)?;
             encoded.resize(usize::from_ne_bytes(size), 0);
             file.read_exact(&mut encoded)?;
+            // A row without ranks leaves out their number too.
+            encoded.push(0);
             postcard::from_bytes(&encoded).map(Some).map_err(io::Error::other)
         };
         Ok(std::iter::from_fn(move || next().transpose()))

@@ -82,6 +82,8 @@ pub struct Plan {
     pub changes_remember: bool,
     /// Whether compactors delete due rows, and workloads give rows deadlines.
     pub expire: bool,
+    /// The share of the workloads' sets that have a rank.
+    pub ranks: f64,
     /// The secondary indexes of each replica that has [`Hold::All`].
     pub indexes: Vec<IndexDefinition>,
 }
@@ -112,6 +114,7 @@ impl Default for Plan {
             conditional_writes: false,
             changes_remember: false,
             expire: false,
+            ranks: 0.0,
             indexes: Vec::new(),
         }
     }

@@ -285,7 +285,8 @@ def _saved(response: Response) -> tuple[Saved, str]:
 
 
 def _row(body: Any) -> Row:
-    return Row(body["table"], body["key"], body["registers"], body["counters"], body["sets"])
+    ranks = body.get("ranks", {})
+    return Row(body["table"], body["key"], body["registers"], body["counters"], body["sets"], ranks)
 
 
 def _row_or_none(body: Any) -> Row | None:

@@ -40,9 +40,14 @@ class RowId:
     table: str
     key: str
 
-    def set(self, field: str, value: object) -> Op:
-        """Gives a register any JSON value. Of two concurrent values, the later one wins."""
-        return self._op("set", field=field, value=value)
+    def set(self, field: str, value: object, *, rank: int | None = None) -> Op:
+        """Gives a register any JSON value. Of two concurrent values, the later one wins.
+
+        With a `rank`, a signed 64-bit integer, the highest wins instead, in any order of arrival.
+        """
+        if rank is None:
+            return self._op("set", field=field, value=value)
+        return self._op("set", field=field, value=value, rank=rank)
 
     def unset(self, field: str) -> Op:
         """Takes a register's value away."""
@@ -144,6 +149,8 @@ class Row:
     registers: dict[str, Any]
     counters: dict[str, int]
     sets: dict[str, list[str]]
+    ranks: dict[str, int] = dataclasses.field(default_factory=dict)
+    """The ranks of the registers that have one."""
 
     @property
     def id(self) -> RowId:

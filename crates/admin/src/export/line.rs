@@ -1,7 +1,9 @@
 //! Writing the JSON line of a row that comes in chunks. No I/O.
 
+use std::collections::BTreeMap;
+
 use serde::Serialize;
-use tidemark_crdt::{FieldKind, RowValue, Text};
+use tidemark_crdt::{FieldKind, Rank, RowValue, Text};
 
 /// Produces the same bytes as serializing the whole row would.
 #[derive(Default)]
@@ -10,6 +12,8 @@ pub(super) struct LineWriter {
     map: Option<FieldKind>,
     /// The last field written in that map. If it is a set, its list is still open.
     field: Option<Text>,
+    /// The ranks so far. They end the line.
+    ranks: BTreeMap<Text, Rank>,
 }
 
 impl LineWriter {
@@ -25,6 +29,7 @@ impl LineWriter {
             self.start_field(FieldKind::Register, name, out)?;
             write(out, ":", value)?;
         }
+        self.ranks.extend(chunk.ranks.clone());
         for (name, sum) in &chunk.counters {
             self.start_field(FieldKind::Counter, name, out)?;
             write(out, ":", sum)?;
@@ -46,7 +51,11 @@ impl LineWriter {
     pub fn finish(mut self, out: &mut Vec<u8>) -> bool {
         if self.map.is_some() {
             self.open_map(FieldKind::Set, out);
-            out.extend(if self.field.is_some() { &b"]}}\n"[..] } else { b"}}\n" });
+            out.extend(if self.field.is_some() { &b"]}"[..] } else { b"}" });
+            if !self.ranks.is_empty() {
+                write(out, r#","ranks":"#, &self.ranks).expect("a vector takes any bytes");
+            }
+            out.extend(b"}\n");
         }
         self.map.is_some()
     }

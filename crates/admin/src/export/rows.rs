@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use tidemark_bucket::Nonce;
-use tidemark_bucket::sst::{Merge, Readahead};
-use tidemark_crdt::{RowValue, TideNo, VersionVector};
+use tidemark_bucket::{Env, Nonce};
+use tidemark_bucket::sst::{KeyRange, Merge, Readahead};
+use tidemark_crdt::{Row, RowKey, RowValue, TideNo, VersionVector};
 
 use super::capture::{Version, capture};
 use super::captured_sst::CapturedLayer;
@@ -24,6 +24,8 @@ pub struct Rows {
     /// The segments whose saved writes the rows include. Some may be in no tide up to that one.
     pub vector: VersionVector,
     merge: Merge,
+    layers: Vec<CapturedLayer>,
+    env: Env,
     selection: Selection,
 }
 
@@ -39,8 +41,18 @@ impl Rows {
         let layers = Vec::from_iter(version.layers.iter().map(CapturedLayer::readable));
         let merge = Merge::open(store.env(), layers, &options.rows.range(), READAHEAD).await?;
         let selection = options.rows.clone();
-        let Version { database, tide, vector, .. } = version;
-        Ok(Self { database, tide, vector, merge, selection })
+        let Version { database, tide, vector, layers, .. } = version;
+        Ok(Self { database, tide, vector, merge, layers, env: store.env().clone(), selection })
+    }
+
+    /// The selected row `key`, with its metadata.
+    pub(crate) async fn stored(&self, key: &RowKey) -> Result<Row> {
+        let layers = Vec::from_iter(self.layers.iter().map(CapturedLayer::readable));
+        let from = key.as_bytes().to_vec();
+        let keys = KeyRange { until: Some([&from[..], &[0]].concat()), from };
+        let mut merge = Merge::open(&self.env, layers, &keys, READAHEAD).await?;
+        let Some(versions) = merge.next().await? else { return Ok(Row::default()) };
+        Ok(versions.join(0)?.read_whole().await?)
     }
 
     /// The next row.

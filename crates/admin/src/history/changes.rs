@@ -87,6 +87,7 @@ pub async fn print(
     while let Some(tide) = tides.next().await? {
         when = (tide.header.tide, format_time(tide.time_ms()));
         let deltas = deltas_in(&tide, rows)?;
+        recent.prefetch(&deltas).await?;
         for (key, delta) in deltas.iter().filter(|(key, delta)| !ahead.holds_back(key, delta)) {
             let before = recent.beneath(key, &[delta], tide.header.tide - 1).await?;
             let asked = delta.clone().into_changes();

@@ -19,6 +19,7 @@ mod repaired;
 pub mod restore;
 pub mod snapshots;
 mod tides;
+mod whole_rows;
 
 use std::sync::Arc;
 use std::time::Duration;

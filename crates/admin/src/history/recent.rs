@@ -1,7 +1,8 @@
 //! The deltas of the latest tides, against which those of the next one are judged.
 //!
 //! A write can lose only to what it had not seen, and those writes only to what they had not seen. So
-//! this much of a row's past shows which writes take effect, and no snapshot is needed.
+//! this much of a row's past shows which writes take effect, and no snapshot is needed. Only ranks need
+//! [the whole row](WholeRows).
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -12,6 +13,7 @@ use tidemark_places::Places;
 
 use super::changes::{for_each_block, row_key};
 use super::tides::Tides;
+use super::whole_rows::WholeRows;
 use crate::{Error, Result, Selection};
 
 pub(super) struct Recent<'a> {
@@ -24,6 +26,10 @@ pub(super) struct Recent<'a> {
     deltas: BTreeMap<RowKey, BTreeMap<TideNo, Row>>,
     /// Oldest first.
     tides: VecDeque<Held>,
+    /// The last tide that was pushed.
+    last: TideNo,
+    /// Opened by the first row with a rank.
+    whole: Option<WholeRows>,
 }
 
 struct Held {
@@ -39,11 +45,39 @@ impl<'a> Recent<'a> {
         head: Arc<TideHeader>,
         selection: &'a Selection,
     ) -> Self {
-        Self { places, head, selection, after, deltas: BTreeMap::new(), tides: VecDeque::new() }
+        let (deltas, tides) = Default::default();
+        Self { places, head, selection, after, deltas, tides, last: after, whole: None }
+    }
+
+    /// Fetches at once the whole rows that [`Self::beneath`] will need for the next tide's `deltas`.
+    pub async fn prefetch(&mut self, deltas: &[(RowKey, Row)]) -> Result<()> {
+        let keys = Vec::from_iter(deltas.iter().filter(|it| it.1.has_ranks()).map(|it| it.0.clone()));
+        if keys.is_empty() { Ok(()) } else { self.whole_rows(self.last).await?.fetch(keys).await }
+    }
+
+    async fn whole_rows(&mut self, upto: TideNo) -> Result<&mut WholeRows> {
+        // The tides after the last that was pushed have no rows.
+        let tide = upto.min(self.last);
+        let rows = match self.whole.take().filter(|it| it.tide == tide) {
+            Some(rows) => rows,
+            None => Box::pin(WholeRows::open(self.places, self.selection, tide)).await?,
+        };
+        Ok(self.whole.insert(rows))
     }
 
     /// As much of the row `key` at the tide `upto` as decides what becomes of the `deltas` after it.
     pub async fn beneath(&mut self, key: &RowKey, deltas: &[&Row], upto: TideNo) -> Result<Row> {
+        if !deltas.iter().any(|it| it.has_ranks()) {
+            let row = self.unseen(key, deltas, upto).await?;
+            if !row.has_ranks() {
+                return Ok(row);
+            }
+        }
+        self.whole_rows(upto).await?.get(key).await
+    }
+
+    /// The part of that row which the `deltas` have not seen, and what that part had not seen.
+    async fn unseen(&mut self, key: &RowKey, deltas: &[&Row], upto: TideNo) -> Result<Row> {
         let mut row = Row::default();
         let Some(seen) = deltas.iter().filter_map(|it| it.oldest_seen()).min() else {
             return Ok(row);
@@ -58,6 +92,8 @@ impl<'a> Recent<'a> {
 
     /// Takes the `deltas` of the next tide, and forgets what no later one can need.
     pub fn push(&mut self, header: &TideHeader, deltas: Vec<(RowKey, Row)>) {
+        let current = self.whole.take().filter(|it| it.tide == self.last);
+        (self.whole, self.last) = (current.and_then(|it| it.after(header, &deltas)), header.tide);
         let held = self.hold(header, deltas);
         self.tides.push_back(held);
         let seen_by_all = self.tides.iter().take_while(|it| it.tide <= header.tidemark).last();

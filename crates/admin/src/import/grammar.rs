@@ -9,9 +9,9 @@ use std::ops::Deref;
 use serde::Deserialize;
 use serde::de::{DeserializeSeed, Deserializer, Error, MapAccess, SeqAccess, Visitor};
 use serde_json::value::RawValue;
-use tidemark_crdt::{ElementKey, FieldKind, Json, RowKey, Text};
+use tidemark_crdt::{ElementKey, FieldKind, Json, Rank, RowKey, Text};
 
-const KEYS: [&str; 5] = ["table", "key", "registers", "counters", "sets"];
+const KEYS: [&str; 6] = ["table", "key", "registers", "counters", "sets", "ranks"];
 /// Increments could make a larger count wrap. A backup may have any count, since increments may
 /// have taken it past this limit.
 const MAX_COUNT: u128 = 10u128.pow(38);
@@ -19,6 +19,8 @@ const MAX_COUNT: u128 = 10u128.pow(38);
 /// What a line says about one field.
 pub(super) enum Item {
     Register(Json),
+    /// The rank of the register with that name.
+    Rank(Rank),
     Counter(i128),
     /// The start of a set, which its members follow.
     Set,
@@ -28,7 +30,7 @@ pub(super) enum Item {
 impl Item {
     pub fn kind(&self) -> FieldKind {
         match self {
-            Self::Register(_) => FieldKind::Register,
+            Self::Register(_) | Self::Rank(_) => FieldKind::Register,
             Self::Counter(_) => FieldKind::Counter,
             Self::Set | Self::Member(_) => FieldKind::Set,
         }
@@ -95,9 +97,10 @@ impl<'de, S: Sink> Visitor<'de> for Line<'_, S> {
             match KEYS[index] {
                 "table" => table = Some(next_text()?),
                 "key" => key = Some(next_text()?),
-                "registers" => map.next_value_seed(Fields(&mut self, FieldKind::Register))?,
-                "counters" => map.next_value_seed(Fields(&mut self, FieldKind::Counter))?,
-                _ => map.next_value_seed(Fields(&mut self, FieldKind::Set))?,
+                "registers" => map.next_value_seed(Fields(&mut self, Map::Registers))?,
+                "counters" => map.next_value_seed(Fields(&mut self, Map::Counters))?,
+"ranks" => map.next_value_seed(Fields(&mut self, Map::Ranks))?,
+                _ => map.next_value_seed(Fields(&mut self, Map::Sets))?,
             }
         }
         let table = table.ok_or_else(|| A::Error::missing_field("table"))?;
@@ -106,8 +109,15 @@ impl<'de, S: Sink> Visitor<'de> for Line<'_, S> {
     }
 }
 
-/// Parses one of a row's three maps.
-struct Fields<'l, 'a, S>(&'l mut Line<'a, S>, FieldKind);
+enum Map {
+    Registers,
+    Counters,
+    Sets,
+    Ranks,
+}
+
+/// Parses one of a row's maps.
+struct Fields<'l, 'a, S>(&'l mut Line<'a, S>, Map);
 
 impl<'de, S: Sink> DeserializeSeed<'de> for Fields<'_, '_, S> {
     type Value = ();
@@ -132,8 +142,20 @@ impl<'de, S: Sink> Visitor<'de> for Fields<'_, '_, S> {
         let Self(line, kind) = self;
         while let Some(field) = map.next_key::<Text>()? {
             match kind {
-                FieldKind::Register => line.add(&field, Item::Register(map.next_value()?))?,
-                FieldKind::Counter => {
+                Map::Registers => line.add(&field, Item::Register(map.next_value()?))?,
+                Map::Ranks => {
+                    let Some(raw) = map.next_value::<Option<S::Raw<'de>>>()? else { continue };
+                    let rank = text_of(&raw).and_then(|text| whole_number(&text)?.try_into().ok());
+                    let rank = rank.ok_or_else(|| {
+                        A::Error::custom(format!(
+                            "the rank of `{field}` must be a whole number from -2^63 to 2^63 - 1, \
+                             and not {:.50}",
+                            raw.get()
+                        ))
+                    })?;
+                    line.add(&field, Item::Rank(rank))?;
+                }
+                Map::Counters => {
                     let Some(raw) = map.next_value::<Option<S::Raw<'de>>>()? else { continue };
                     let count = text_of(&raw).and_then(|text| whole_number(&text));
                     let count = count.filter(|it| line.is_backup || it.unsigned_abs() <= MAX_COUNT);
@@ -146,7 +168,7 @@ impl<'de, S: Sink> Visitor<'de> for Fields<'_, '_, S> {
                     })?;
                     line.add(&field, Item::Counter(count))?;
                 }
-                FieldKind::Set => map.next_value_seed(Members(line, &field))?,
+                Map::Sets => map.next_value_seed(Members(line, &field))?,
             }
         }
         Ok(())

@@ -101,7 +101,8 @@ impl<R: BufRead> Read for Line<'_, R> {
 
 /// Sorts the items of a row.
 ///
-/// An item's key is its kind, its field's name and, for a member, a zero and the member.
+/// An item's key is its kind, its field's name and, for a member, a zero and the member. That of a
+/// rank ends with the zero, so it follows its register.
 struct Sorter<'a> {
     batch: Batch<'a>,
     allowance: &'a Cell<usize>,
@@ -117,10 +118,13 @@ impl Sink for Sorter<'_> {
         if let Item::Member(member) = &item {
             key.push(0);
             key.extend(member.bytes());
+        } else if let Item::Rank(_) = item {
+            key.push(0);
         }
         self.allowance.set(MAX_ELEMENT_TEXT);
         let write = |out: &mut Vec<u8>| match &item {
             Item::Register(value) => drop(postcard::to_io(value, out)),
+            Item::Rank(rank) => drop(postcard::to_io(rank, out)),
             Item::Counter(count) => drop(postcard::to_io(count, out)),
             Item::Set | Item::Member(_) => {}
         };
@@ -148,6 +152,7 @@ fn spill_parts(
     };
     let mut exists = false;
     let mut split = |chunk: RowValue| {
+        chunk.check_ranks().map_err(|why| Error::BadLine { line, why: why.to_string() })?;
         warnings.check_deadline(line, &chunk);
         let row = Row::from(chunk);
         exists |= row.exists();
@@ -156,19 +161,22 @@ fn spill_parts(
     let (mut chunk, mut size, mut last_key) = (RowValue::empty(key), 0, vec![]);
     merge_entries(elements, &KeyRange::ALL, scratch, |entry| {
         let (kind, name) = (entry.key[0], str::from_utf8(&entry.key[1..]).expect(VALID));
-        let member = name.split_once('\0');
+        let rank_of = name.strip_suffix('\0').filter(|_| kind == FieldKind::Register as u8);
+        let (name, member) = rank_of.map_or((name, name.split_once('\0')), |name| (name, None));
         if entry.key == last_key {
             return member
                 .map(drop)
                 .ok_or_else(|| Error::BadLine { line, why: grammar::repeated(name) });
         }
-        if size >= part_size {
+        if size >= part_size && rank_of.is_none() {
             split(std::mem::replace(&mut chunk, RowValue::empty(key)))?;
             size = 0;
         }
         size += entry.key.len() + entry.row.len();
         entry.key.clone_into(&mut last_key);
-        if kind == FieldKind::Register as u8 {
+        if rank_of.is_some() {
+            chunk.ranks.insert(name.into(), postcard::from_bytes(entry.row).expect(VALID));
+        } else if kind == FieldKind::Register as u8 {
             chunk.registers.insert(name.into(), postcard::from_bytes(entry.row).expect(VALID));
         } else if kind == FieldKind::Counter as u8 {
             chunk.counters.insert(name.into(), postcard::from_bytes(entry.row).expect(VALID));

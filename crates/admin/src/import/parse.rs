@@ -196,10 +196,11 @@ pub fn parse_row(line: &[u8]) -> Result<RowValue, String> {
 
 fn parse(line: &[u8], is_backup: bool) -> Result<(RowKey, RowValue), String> {
     let line = str::from_utf8(line).map_err(|_| "it is not UTF-8")?;
-    let (table, key, registers, counters, sets) = Default::default();
-    let mut fields = RowValue { table, key, registers, counters, sets };
+    let mut fields = RowValue::default();
     let key = grammar::parse(StrRead::new(line), &mut fields, is_backup);
-    Ok((key.map_err(|error| tidemark_crdt::describe_bad_line(&error))?, fields))
+    let key = key.map_err(|error| tidemark_crdt::describe_bad_line(&error))?;
+    fields.check_ranks().map_err(|why| why.to_string())?;
+    Ok((key, fields))
 }
 
 impl Sink for RowValue {
@@ -208,6 +209,7 @@ impl Sink for RowValue {
     fn add(&mut self, field: &Text, item: Item) -> Result<(), String> {
         let is_repeated = match item {
             Item::Register(value) => self.registers.insert(field.clone(), value).is_some(),
+            Item::Rank(rank) => self.ranks.insert(field.clone(), rank).is_some(),
             Item::Counter(count) => self.counters.insert(field.clone(), count).is_some(),
             Item::Set => self.sets.insert(field.clone(), Vec::new()).is_some(),
             Item::Member(member) => {

@@ -120,7 +120,10 @@ pub(super) fn batches(
 }
 
 fn changes(row: RowValue) -> impl Iterator<Item = Change> {
-    let registers = row.registers.into_iter().map(|(field, value)| Change::Set { field, value });
+    let registers = row.registers.into_iter().map(move |(field, value)| {
+        let rank = row.ranks.get(&field).copied();
+        Change::set(field, value, rank)
+    });
     let counters =
         row.counters.into_iter().map(|(field, by)| Change::Incr { field, by: by as i64 });
     let members = row.sets.into_iter().flat_map(|(field, members)| {

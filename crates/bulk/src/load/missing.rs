@@ -58,6 +58,10 @@ pub(super) async fn write_missing(
 fn shows(row: &Row, change: &Change) -> bool {
     match change {
         Change::Set { field, value } => row.registers.get(field.as_str()) == Some(value),
+        Change::SetRanked { field, ranked } => {
+            row.registers.get(field.as_str()) == Some(&ranked.value)
+                && row.ranks.get(field.as_str()) == Some(&ranked.rank)
+        }
         Change::Incr { field, .. } => row.counters.contains_key(field.as_str()),
         Change::Add { field, member } => {
             row.sets.get(field.as_str()).is_some_and(|set| set.contains(member.as_str()))

@@ -95,10 +95,6 @@ async fn survey_write(
 }
 
 fn passed_deadline(change: &Change, now_ms: u64) -> Option<&Json> {
-    match change {
-        Change::Set { field, value } if field == DEADLINE_FIELD && is_due(value, now_ms) => {
-            Some(value)
-        }
-        _ => None,
-    }
+    let (field, value, _) = change.as_set()?;
+    (field == DEADLINE_FIELD && is_due(value, now_ms)).then_some(value)
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 use tidemark_client::{Condition, Row, RowId};
-use tidemark_crdt::{Change, DEADLINE_FIELD, Json, RowValue, Text, limits};
+use tidemark_crdt::{Change, DEADLINE_FIELD, Json, Rank, RowValue, Text, limits};
 
 use super::Options;
 use crate::ops::{self, increments, is_due};
@@ -82,6 +82,9 @@ pub struct Difference {
     pub action: Action,
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     registers: BTreeMap<Text, Values<Json>>,
+    /// Of those of the registers that have or had a rank.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    ranks: BTreeMap<Text, Values<Rank>>,
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     counters: BTreeMap<Text, Values<i128>>,
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
@@ -112,8 +115,8 @@ struct Members {
 impl Difference {
     /// A difference of which no field is shown.
     pub(super) fn of_row(key: &str, action: Action) -> Self {
-        let (registers, counters, sets, passed_deadline, why) = Default::default();
-        Self { key: key.into(), action, registers, counters, sets, passed_deadline, why }
+        let (registers, ranks, counters, sets, passed_deadline, why) = Default::default();
+        Self { key: key.into(), action, registers, ranks, counters, sets, passed_deadline, why }
     }
 
     /// How the row `key` differs `now` from `then`, if it does in any field that `options` name.
@@ -144,6 +147,7 @@ impl Difference {
                 return Some(Self::of_row(key, Action::Overdue));
             }
             difference.registers.remove(DEADLINE_FIELD);
+            difference.ranks.remove(DEADLINE_FIELD);
             if difference.changes().next().is_none() {
                 difference.action = Action::KeepDeadline;
             }
@@ -172,18 +176,27 @@ impl Difference {
         if options.fields.is_empty() {
             return Some(Self::of_row(key, Action::Delete));
         }
-        let (table, registers, counters, sets) = Default::default();
-        let empty = RowValue { table, key: key.into(), registers, counters, sets };
-        Self::of_fields(key, &empty, Some(now), options)
+        Self::of_fields(key, &RowValue::default(), Some(now), options)
     }
 
     fn of_fields(key: &str, then: &RowValue, now: Option<&Row>, options: &Options) -> Option<Self> {
         let is_wanted = |field: &str| options.fields.is_empty() || options.fields.contains(field);
-        let registers = pairs(&then.registers, now.map(|it| &it.registers), is_wanted);
+        let (mut registers, mut ranks) = (BTreeMap::new(), BTreeMap::new());
+        for (field, earlier, later) in pairs(&then.registers, now.map(|it| &it.registers), is_wanted) {
+            let rank = Values {
+                now: now.and_then(|it| it.ranks.get(field.as_str()).copied()),
+                then: then.ranks.get(&field).copied(),
+            };
+            if (earlier, rank.then) != (later, rank.now) {
+                ranks.extend(rank.now.or(rank.then).map(|_| (field.clone(), rank)));
+                registers.insert(field, Values { now: later.cloned(), then: earlier.cloned() });
+            }
+        }
         let counters = pairs(&then.counters, now.map(|it| &it.counters), is_wanted);
         let sets = pairs(&then.sets, now.map(|it| &it.sets), is_wanted);
         let difference = Self {
-            registers: registers.filter_map(changed).collect(),
+            registers,
+ranks,
             counters: counters.filter_map(changed).collect(),
             sets: sets
                 .filter_map(|(field, then, now)| Some((field, members(then, now)?)))
@@ -206,7 +219,10 @@ impl Difference {
     /// exists throughout if it takes several writes.
     pub(super) fn changes(&self) -> impl Iterator<Item = Change> {
         let sets = self.registers.iter().filter_map(|(field, values)| {
-            Some(Change::Set { field: field.clone(), value: values.then.clone()? })
+            let (now, then) = self.ranks.get(field).map_or((None, None), |it| (it.now, it.then));
+            let set = Change::set(field.clone(), values.then.clone()?, then);
+            let unset = (then.is_some() && now > then).then(|| Change::Unset { field: field.clone() });
+            Some(unset.into_iter().chain([set]))
         });
         let counts = self.counters.iter().filter_map(|(field, Values { now, then })| {
             Some(increments(field, (*then)?.wrapping_sub(now.unwrap_or(0))))
@@ -224,7 +240,7 @@ impl Difference {
         let unsets = unsets.map(|(field, _)| Change::Unset { field: field.clone() });
         let delete = (self.action == Action::Delete).then_some(Change::Delete);
         let taken_away = removes.chain(unsets).chain(new_counters).chain(delete);
-        sets.chain(counts.flatten()).chain(adds).chain(taken_away)
+        sets.flatten().chain(counts.flatten()).chain(adds).chain(taken_away)
     }
 }
 
@@ -298,6 +314,24 @@ mod tests {
                 .unwrap();
         assert_eq!(Vec::from_iter(counter.changes()), [Change::Incr { field: "n".into(), by: -4 }]);
         assert_eq!(shown(Some(&then()), Some(&now()), &only("same")), Value::Null);
+    }
+
+    #[test]
+    fn a_rank_is_put_back_with_its_value_and_lowered_in_one_write() {
+        let (mut then, mut now) = (then(), now());
+        now.registers = then.registers.iter().map(|it| (it.0.to_string(), it.1.clone())).collect();
+        then.ranks = [("a".into(), 1), ("b".into(), 9)].into();
+        now.ranks = [("a".into(), 2), ("same".into(), 3)].into();
+        let options = Options { fields: ["a", "b", "same"].map(Into::into).into(), ..options() };
+        let found = Difference::between("k", Some(&then), Some(&now), Facts::default(), &options);
+        let set = |name: &str, rank| Change::set(name.into(), then.registers[name].clone(), rank);
+        let lowering = [Change::Unset { field: "a".into() }, set("a", Some(1))];
+        let changes = Vec::from_iter(found.unwrap().changes());
+        assert_eq!(changes, [&lowering[..], &[set("b", Some(9)), set("same", None)]].concat());
+
+        let filler = std::iter::repeat_n(set("b", None), limits::OPS - 1);
+        let writes = ops::Ops::split(&RowId::new("t", "k"), filler.chain(lowering.clone()));
+        assert_eq!(writes[1].rows[0].1, lowering);
     }
 
     #[test]

@@ -244,7 +244,7 @@ fn ids(rows: &[JsonRow]) -> Vec<RowId> {
 fn op(op: JsonOp) -> Op {
     let (row, field) = (RowId::new(op.table, op.key), &op.field.unwrap_or_default());
     match op.op {
-        OpKind::Set => row.set_json(field, op.value.unwrap()),
+        OpKind::Set => op.rank.into_iter().fold(row.set_json(field, op.value.unwrap()), Op::rank),
         OpKind::Unset => row.unset(field),
         OpKind::Incr => row.incr(field, op.by.unwrap()),
         OpKind::UnsetCounter => row.unset_counter(field),

@@ -3,14 +3,18 @@
 
 mod cost;
 mod oracle;
+mod ranks;
 mod world;
 
 use proptest::prelude::*;
 use tidemark_crdt::{Change, Json, Op, Row, Tested, Text, Write, gather};
 use world::{Clocks, Layer, Step, World, join_all, keys};
 
+/// The weights of deletes, registers, counters, sets and ranks.
+type Mix = [u32; 5];
+
 /// Each history uses only a few kinds of change, so that they collide often.
-fn change(mix: [u32; 4]) -> impl Strategy<Value = Change> {
+fn change(mix: Mix) -> impl Strategy<Value = Change> {
     let member = || prop_oneof![Just("x"), Just("y")].prop_map(Into::into);
     let set =
         (0..1000).prop_map(|n| Change::Set { field: "f".into(), value: Json::of(&n).unwrap() });
@@ -25,6 +29,8 @@ fn change(mix: [u32; 4]) -> impl Strategy<Value = Change> {
             member().prop_map(|member| Change::Add { field: "f".into(), member }),
             member().prop_map(|member| Change::Remove { field: "f".into(), member }),
         ],
+        mix[4] => (0..1000, -1..3i64)
+            .prop_map(|(n, rank)| Change::set("f".into(), Json::of(&n).unwrap(), Some(rank))),
     ]
 }
 
@@ -32,7 +38,7 @@ fn skew() -> impl Strategy<Value = u64> {
     prop::sample::select(vec![0, 995, 1000, 1005, 2000])
 }
 
-fn step(mix: [u32; 4], proposals: f64) -> impl Strategy<Value = Step> {
+fn step(mix: Mix, proposals: f64) -> impl Strategy<Value = Step> {
     let row = prop_oneof![4 => Just(0), 1 => Just(1)];
     let token = prop::option::weighted(0.3, 0..3usize);
     prop_oneof![
@@ -52,10 +58,14 @@ fn step(mix: [u32; 4], proposals: f64) -> impl Strategy<Value = Step> {
 }
 
 fn history() -> impl Strategy<Value = (Clocks, Vec<Step>)> {
-    let mixes = vec![[1, 0, 2, 0], [1, 3, 0, 0], [0, 1, 0, 0], [0, 0, 0, 1], [1, 0, 0, 4], [1; 4]];
+    let mixes = vec![[1, 0, 2, 0, 0], [1, 3, 0, 0, 0], [0, 1, 0, 0, 0], [0, 0, 0, 1, 0], [1, 0, 0, 4, 0], [1, 1, 1, 1, 0], [0, 0, 0, 0, 1], [0, 1, 0, 0, 2], [1, 2, 0, 0, 4]];
     let steps = (prop::sample::select(mixes), prop::sample::select(vec![0.0, 0.3]))
         .prop_flat_map(|(mix, proposals)| prop::collection::vec(step(mix, proposals), 0..130));
-    (([skew(), skew(), skew()], any::<bool>()), steps)
+    (([skew(), skew(), skew()], any::<bool>()), steps).prop_map(|((skews, raises), steps)| {
+        // No write of format 4 has a rank.
+        let is_ranked = |it: &Step| matches!(it, Step::Write { change: Change::SetRanked { .. }, .. });
+        ((skews, raises || steps.iter().any(is_ranked)), steps)
+    })
 }
 
 fn run_history((clocks, steps): (Clocks, Vec<Step>)) -> World {
@@ -112,7 +122,7 @@ fn a_remove_that_needs_its_row_spares_a_later_add_that_has_become_stable() {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(6000))]
+    #![proptest_config(ProptestConfig::with_cases(9000))]
 
     #[test]
     fn reads_match_the_oracle_after_any_gathering_and_merging((clocks, steps) in history()) {

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidemark_crdt::{Change, LogId, RowKey, RowValue, Tested, Text, Write};
+use tidemark_crdt::{Change, LogId, Rank, RowKey, RowValue, Tested, Text, Write};
 
 /// A write of one operation, and all that the oracle knows of it.
 #[derive(Clone, Debug)]
@@ -33,9 +33,13 @@ impl Event {
 
     fn register(&self) -> Option<&Text> {
         match self.change() {
-            Change::Set { field, .. } | Change::Unset { field } => Some(field),
-            _ => None,
+            Change::Unset { field } => Some(field),
+            change => change.as_set().map(|it| it.0),
         }
+    }
+
+    fn rank(&self) -> Option<Rank> {
+        self.change().as_set()?.2
     }
 }
 
@@ -45,22 +49,30 @@ pub fn read<'a>(events: impl Iterator<Item = &'a Event>, key: &RowKey) -> Option
     let surviving: Vec<_> =
         all.iter().filter(|event| !deletes().any(|d| d.overrules(event))).collect();
 
-    let (mut registers, mut counters) = (BTreeMap::new(), BTreeMap::new());
+    let (mut registers, mut counters, mut ranks) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
     let mut sets: BTreeMap<Text, BTreeSet<Text>> = BTreeMap::new();
     for event in &surviving {
         match event.change() {
-            Change::Set { field, value } => {
+            Change::Set { .. } | Change::SetRanked { .. } => {
+                let (field, value, rank) = event.change().as_set().unwrap();
                 let is_checked = |a: &Event| a.write.commit_mode.tested == Tested::Unchanged;
                 let is_write = |other: &Event| other.register() == Some(field);
                 let is_rival = |other: &Event| is_write(other) && !is_checked(other);
-                let is_replaced = |a: &Event| surviving.iter().any(|b| is_rival(b) && b.saw(a));
+                let is_replaced = |a: &Event| {
+                    // Equal ranks follow the rule for none.
+                    let replaces = |b: &Event| b.rank().is_none() || b.rank() == a.rank();
+                    let drops = |b: &Event| is_write(b) && is_checked(b) && a.rank().is_some();
+                    surviving.iter().any(|b| is_rival(b) && replaces(b) && b.saw(a))
+                        || all.iter().any(|b| drops(b) && b.saw(a))
+                };
                 let concurrent = surviving.iter().filter(|a| is_rival(a) && !is_replaced(a));
                 let winner = concurrent
-                    .max_by_key(|event| (event.write.logical_time(), event.log, event.id));
+                    .max_by_key(|event| (event.rank(), event.write.logical_time(), event.log, event.id));
                 // A checked unset hides the winner, and uncovers no loser.
                 let is_hidden = all.iter().any(|b| is_write(b) && is_checked(b) && b.saw(event));
                 if winner.is_some_and(|winner| winner.id == event.id) && !is_hidden {
                     registers.insert(field.clone(), value.clone());
+                    ranks.extend(rank.map(|rank| (field.clone(), rank)));
                 }
             }
             Change::Incr { field, by } => {
@@ -84,5 +96,5 @@ pub fn read<'a>(events: impl Iterator<Item = &'a Event>, key: &RowKey) -> Option
     let exists = !(registers.is_empty() && counters.is_empty() && sets.is_empty());
     let sets = sets.into_iter().map(|(name, all)| (name, all.into_iter().collect())).collect();
     let (table, key) = (key.table().into(), key.key().into());
-    exists.then_some(RowValue { table, key, registers, counters, sets })
+    exists.then_some(RowValue { table, key, registers, counters, sets, ranks })
 }

@@ -88,10 +88,11 @@ impl Hasher {
                 this.add(length);
             }
         };
-        let (mut sets, mut open_set) = (lengths.sets.into_iter(), None);
+        let (mut sets, mut open_set, mut ranks) = (lengths.sets.into_iter(), None, Vec::new());
         let mut reader = joined.read_from(ElementKey::MIN);
         while let Some(chunk) = reader.next().await? {
             let Some(value) = chunk.row.value(key) else { continue };
+            ranks.extend(value.ranks);
             for register in value.registers {
                 start_map(self, FieldKind::Register);
                 self.add(register);
@@ -110,6 +111,9 @@ impl Hasher {
             }
         }
         start_map(self, FieldKind::Set);
+        if !ranks.is_empty() {
+            self.add(ranks);
+        }
         self.rows += 1;
         Ok(())
     }

@@ -78,7 +78,7 @@ impl JsonRows {
     /// their space for chunks. So in a large answer, a row that is hardly larger than its text stays.
     pub(super) async fn add_or_keep(&mut self, row: RowValue, env: &Env) {
         let members: usize = row.sets.values().map(Vec::len).sum();
-        let elements = row.registers.len() + row.counters.len() + members;
+        let elements = row.registers.len() + row.ranks.len() + row.counters.len() + members;
         let is_compact = 4 * (ROW_OVERHEAD + elements * ELEMENT_OVERHEAD) <= row.size();
         if self.size() < MAX_INLINE_ANSWER || !is_compact || row_memory(&row) > MAX_INLINE_ANSWER {
             return self.add(row, env).await;

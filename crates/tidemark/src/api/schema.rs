@@ -47,6 +47,9 @@ pub struct Row {
     counters: BTreeMap<String, i128>,
     /// Sorted members. An add wins over a concurrent remove.
     sets: BTreeMap<String, Vec<Member>>,
+    /// The ranks of the registers that have one. Absent if there are none.
+    #[schema(required = false)]
+    ranks: BTreeMap<String, i64>,
 }
 
 /// One change to one row.
@@ -54,7 +57,12 @@ pub struct Row {
 #[serde(tag = "op", rename_all = "lowercase", deny_unknown_fields)]
 pub enum Op {
     /// Gives a register a value of up to 65,536 bytes as compact JSON.
-    Set { table: Name, key: Key, field: FieldName, value: serde_json::Value },
+    Set { table: Name, key: Key, field: FieldName, value: serde_json::Value,
+        /// The highest rank wins, in any order of arrival. A `set` without one, and an `unset`, replace
+        /// every value that they have seen.
+        #[schema(nullable = false)]
+        rank: Option<i64>,
+    },
     /// Removes a register's value.
     Unset { table: Name, key: Key, field: FieldName },
     /// Adds to a counter.

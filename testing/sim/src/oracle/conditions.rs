@@ -149,8 +149,8 @@ fn must_see(op: &Op, earlier: &Change) -> bool {
     match (&op.change, earlier) {
         (Delete, _) | (_, Delete) => true,
         (
-            Set { field, .. } | Unset { field },
-            Set { field: other, .. } | Unset { field: other },
+            Set { field, .. } | SetRanked { field, .. } | Unset { field },
+            Set { field: other, .. } | SetRanked { field: other, .. } | Unset { field: other },
         )
         | (UnsetCounter { field }, Incr { field: other, .. }) => field == other,
         (Remove { field, member }, Add { field: other, member: added }) => {
@@ -193,8 +193,20 @@ fn first_false(conditions: &[Condition], rows: &Rows) -> Option<usize> {
 fn apply(Op { row: key, change }: &Op, rows: &mut Rows) {
     let row = rows.get_mut(key).expect("every row of a call is held");
     match change.clone() {
-        Change::Set { field, value } => drop(row.registers.insert(field, value)),
-        Change::Unset { field } => drop(row.registers.remove(&field)),
+        Change::Set { field, value } => {
+            row.ranks.remove(&field);
+            row.registers.insert(field, value);
+        }
+        Change::SetRanked { field, ranked } => {
+            if row.ranks.get(&field) <= Some(&ranked.rank) {
+                row.ranks.insert(field.clone(), ranked.rank);
+                row.registers.insert(field, ranked.value);
+            }
+        }
+        Change::Unset { field } => {
+            row.ranks.remove(&field);
+            row.registers.remove(&field);
+        }
         Change::Incr { field, by } => *row.counters.entry(field).or_default() += i128::from(by),
         Change::UnsetCounter { field } => drop(row.counters.remove(&field)),
         Change::Add { field, member } => row.sets.entry(field).or_default().push(member),

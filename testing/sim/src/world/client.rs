@@ -155,6 +155,7 @@ impl Client {
     ) -> Result<Saved, WriteError> {
         let (asked, oracle) = (self.ask(self.write_pull), self.oracle.clone());
         let call = asked.call.clone();
+        let ops = self.world.with_ranks(ops);
         let (id, ops) = oracle.lock().send(ops, if_exists, asked);
         let batch = Batch::new(ops).expect("scenarios send only good writes");
         let serving = node.serve(|replica, process| async move {

@@ -99,6 +99,7 @@ impl World {
     ) -> KeyedWrite {
         let (oracle, asked) = (self.context.oracle.clone(), client.ask(client.write_pull));
         let (pull, token, known) = (client.write_pull, client.token, asked.known.clone());
+        let ops = self.with_ranks(ops);
         let (id, ops) = oracle.lock().send_keyed(key.clone(), ops, if_exists, asked);
         let batch = match conditions.is_empty() {
             true => Batch::new(ops),

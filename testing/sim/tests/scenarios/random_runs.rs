@@ -76,6 +76,13 @@ fn every_kept_version_is_restored_exactly_and_none_is_kept_for_ever() {
 }
 
 #[test]
+fn the_highest_rank_wins_in_every_layout() {
+    assert!(tally_of(Kind::Ranks, 30).saved > 1_000);
+    assert!(tally_on(true, Kind::Ranks, 30..36).saved > 0);
+    check_each(36..42, |seed| Kind::Ranks.run_on_quorum(seed, Level::INFO));
+}
+
+#[test]
 fn a_replaced_bucket_never_forks_silently() {
     let total = tally_of(Kind::Restore, 40);
     assert!(total.saved > 500 && total.halts > 15, "{total:?}");

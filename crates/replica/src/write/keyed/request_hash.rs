@@ -111,6 +111,10 @@ fn request_hash(batch: &Batch, hash_decimal: &mut impl FnMut(&str) -> u64) -> u6
         Change::Set { field, value } => {
             extend(hash, &(true, &op.row, field, value_hash(value, hash_decimal)))
         }
+        Change::SetRanked { field, ranked } => {
+            let value = value_hash(&ranked.value, hash_decimal);
+            extend(hash, &(2_u8, &op.row, field, value, ranked.rank))
+        }
         _ => extend(hash, &(false, op)),
     })
 }

@@ -63,6 +63,7 @@ It prints {\"reset\":true} if it had to skip changes.")]
     #[command(after_help = "Examples:
   tidemark set shipments S1 status booked
   tidemark set shipments S1 celsius -18.5
+  tidemark set trucks T1 position '[51.5, -0.1]' --rank 1842
   tidemark set shipments S1 postcode '\"2000\"'
   tidemark set shipments S1 route '[\"JFK\", \"SYD\"]' --if-exists")]
     Set(write::Set),

@@ -21,6 +21,9 @@ pub struct Set {
     /// JSON, or else a string
     #[arg(allow_negative_numbers = true)]
     value: String,
+    /// A whole number. The value with the highest rank wins, in any order of arrival
+    #[arg(long, value_name = "N", allow_negative_numbers = true)]
+    rank: Option<i64>,
     #[command(flatten)]
     write: WriteFlags,
 }
@@ -28,7 +31,7 @@ pub struct Set {
 impl Set {
     pub async fn run(self) -> Result<()> {
         let op = self.row.id().set_json(&self.field, json_or_string(&self.value)?);
-        self.write.save(self.row.id(), op).await
+        self.write.save(self.row.id(), self.rank.into_iter().fold(op, Op::rank)).await
     }
 }
 
