@@ -40,6 +40,7 @@ impl Shipments {
             registers: REGISTERS.map(|field| (field.into(), self.value(field))).into(),
             counters: COUNTERS.map(|it| (it.into(), self.random.random_range(0..32))).into(),
             sets: [("tags".into(), vec![self.pick(&TAGS), self.pick(&TAGS)])].into(),
+            ..RowValue::default()
         };
         (key, row.into())
     }

@@ -81,7 +81,9 @@ impl JsonOp {
             return Err(Invalid::Malformed("only `set` takes a `rank`".into()));
         }
         let change = match (self.op, self.field, self.value, self.by, self.member, self.after_s) {
-            (Set, Some(field), Some(value), None, None, None) => Change::set(field, value, self.rank),
+            (Set, Some(field), Some(value), None, None, None) => {
+                Change::set(field, value, self.rank)
+            }
             (Unset, Some(field), None, None, None, None) => Change::Unset { field },
             (Incr, Some(field), None, Some(by), None, None) => Change::Incr { field, by },
             (UnsetCounter, Some(field), None, None, None, None) => Change::UnsetCounter { field },

@@ -111,7 +111,17 @@ impl RowId {
     fn op(&self, op: OpKind, field: Option<&str>) -> JsonOp {
         let (table, key) = (self.table.as_str().into(), self.key.as_str().into());
         let field = field.map(Into::into);
-        JsonOp { op, table, key, field, value: None, rank: None, by: None, member: None, after_s: None }
+        JsonOp {
+            op,
+            table,
+            key,
+            field,
+            value: None,
+            rank: None,
+            by: None,
+            member: None,
+            after_s: None,
+        }
     }
 }
 

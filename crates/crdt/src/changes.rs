@@ -51,7 +51,8 @@ impl Row {
         let unset_counters = self.counters.into_sorted().filter(|(_, it)| it.is_unset());
         changes.unset_counter = unset_counters.map(|(field, _)| field).collect();
         for (field, register) in self.registers.into_sorted() {
-            changes.note_register(&field, register.value().cloned().map(|it| (it, register.rank())));
+            changes
+                .note_register(&field, register.value().cloned().map(|it| (it, register.rank())));
         }
         for (field, set) in self.sets.into_sorted() {
             for (member, state) in set.into_members() {

@@ -178,7 +178,9 @@ impl Change {
     /// How this changes its row.
     pub fn touch(&self) -> Touch<'_> {
         match self {
-            Self::Set { field, .. } | Self::SetRanked { field, .. } | Self::Unset { field } => Touch::Register(field),
+            Self::Set { field, .. } | Self::SetRanked { field, .. } | Self::Unset { field } => {
+                Touch::Register(field)
+            }
             Self::Incr { field, .. } => Touch::Incr(field),
             Self::UnsetCounter { field } => Touch::UnsetCounter(field),
             Self::Add { field, member } | Self::Remove { field, member } => {
@@ -192,7 +194,10 @@ impl Change {
     pub fn replaces(&self) -> Option<Touch<'_>> {
         match self {
             Self::Incr { .. } | Self::Add { .. } => None,
-            Self::Set { .. } | Self::SetRanked { .. } | Self::Unset { .. } | Self::Remove { .. } => Some(self.touch()),
+            Self::Set { .. }
+            | Self::SetRanked { .. }
+            | Self::Unset { .. }
+            | Self::Remove { .. } => Some(self.touch()),
             Self::UnsetCounter { field } => Some(Touch::Incr(field)),
             Self::Delete => Some(Touch::Any),
         }

@@ -67,7 +67,9 @@ impl RowValue {
     pub fn check_ranks(&self) -> Result<(), Invalid> {
         match self.ranks.keys().find(|name| !self.registers.contains_key(*name)) {
             None => Ok(()),
-            Some(name) => Err(Invalid::Malformed(format!("`{name}` has a rank, but is no register"))),
+            Some(name) => {
+                Err(Invalid::Malformed(format!("`{name}` has a rank, but is no register")))
+            }
         }
     }
 
@@ -110,7 +112,8 @@ impl RowValue {
     /// The approximate memory of the row's fields, in bytes.
     pub fn size(&self) -> usize {
         let names = self.registers.keys().chain(self.counters.keys()).chain(self.sets.keys());
-        let texts = names.chain(self.ranks.keys()).chain(self.sets.values().flatten()).map(Text::as_str);
+        let texts =
+            names.chain(self.ranks.keys()).chain(self.sets.values().flatten()).map(Text::as_str);
         let values = self.registers.values().map(Json::as_str);
         texts.chain(values).map(|text| size_of::<Text>() + text.len()).sum()
     }

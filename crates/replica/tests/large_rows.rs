@@ -212,11 +212,12 @@ async fn every_read_is_right_while_a_row_grows_past_the_limit_and_shrinks() {
 async fn the_digest_of_a_row_in_parts_is_that_of_its_whole_value() {
     let database = Database::start().await;
     let replica = database.replica(Hold::Hot).await;
-    let changes: [fn(usize) -> Change; 4] = [
+    let changes: [fn(usize) -> Change; 5] = [
         add,
         |n| Change::Add { field: format!("t{}", n % 3).into(), member: member(n) },
         |n| Change::Set { field: format!("r{n}").into(), value: Json::of(&member(n)).unwrap() },
         |n| Change::Incr { field: format!("c{n}").into(), by: -1 },
+        |n| Change::set(format!("r{}", 2 * n).into(), Json::of(&n).unwrap(), Some(n as i64)),
     ];
     for change in changes {
         save(&replica, "m", 0..700, change).await;

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use tidemark_bucket::{Env, Nonce};
 use tidemark_bucket::sst::{KeyRange, Merge, Readahead};
+use tidemark_bucket::{Env, Nonce};
 use tidemark_crdt::{Row, RowKey, RowValue, TideNo, VersionVector};
 
 use super::capture::{Version, capture};

@@ -51,7 +51,8 @@ impl<'a> Recent<'a> {
 
     /// Fetches at once the whole rows that [`Self::beneath`] will need for the next tide's `deltas`.
     pub async fn prefetch(&mut self, deltas: &[(RowKey, Row)]) -> Result<()> {
-        let keys = Vec::from_iter(deltas.iter().filter(|it| it.1.has_ranks()).map(|it| it.0.clone()));
+        let keys =
+            Vec::from_iter(deltas.iter().filter(|it| it.1.has_ranks()).map(|it| it.0.clone()));
         if keys.is_empty() { Ok(()) } else { self.whole_rows(self.last).await?.fetch(keys).await }
     }
 

@@ -37,12 +37,13 @@ impl WholeRows {
     pub async fn open(places: &Places, rows: &Selection, tide: TideNo) -> Result<Self> {
         let (at, rows) = (Some(At::Tide(tide)), rows.clone());
         let options = Options { at, rows, direct: true, ..Options::default() };
-        let base = Rows::open(places, &options, Arc::new(())).await.map_err(|error| match error {
-            Error::NotKept(why) => Error::NotKept(format!(
-                "a write with a rank may have lost to any earlier one, and {why}"
-            )),
-            other => other,
-        })?;
+        let base =
+            Rows::open(places, &options, Arc::new(())).await.map_err(|error| match error {
+                Error::NotKept(why) => Error::NotKept(format!(
+                    "a write with a rank may have lost to any earlier one, and {why}"
+                )),
+                other => other,
+            })?;
         Ok(Self { base, tide, changed: BTreeMap::new(), memory: 0 })
     }
 

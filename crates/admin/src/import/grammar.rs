@@ -99,7 +99,7 @@ impl<'de, S: Sink> Visitor<'de> for Line<'_, S> {
                 "key" => key = Some(next_text()?),
                 "registers" => map.next_value_seed(Fields(&mut self, Map::Registers))?,
                 "counters" => map.next_value_seed(Fields(&mut self, Map::Counters))?,
-"ranks" => map.next_value_seed(Fields(&mut self, Map::Ranks))?,
+                "ranks" => map.next_value_seed(Fields(&mut self, Map::Ranks))?,
                 _ => map.next_value_seed(Fields(&mut self, Map::Sets))?,
             }
         }

@@ -36,6 +36,10 @@ fn apply(elements: &mut Elements, line: &Value) {
     elements.retain(|(other, ..), _| line["deleted"] != true || other != key);
     elements.extend(entries("set").map(|(name, value)| (at("register", name), value.clone())));
     texts(&line["unset"]).iter().for_each(|name| drop(elements.remove(&at("register", name))));
+    for name in entries("set").map(|it| it.0.clone()).chain(texts(&line["unset"])) {
+        elements.remove(&at("rank", &name));
+    }
+    elements.extend(entries("ranks").map(|(name, rank)| (at("rank", name), rank.clone())));
     for (name, by) in entries("incr") {
         let sum = elements.entry(at("counter", name)).or_insert(json!(0));
         *sum = json!(sum.as_i64().unwrap() + by.as_i64().unwrap());
@@ -47,7 +51,7 @@ fn apply(elements: &mut Elements, line: &Value) {
 fn elements_of(db: &TestDb) -> Elements {
     let mut elements = Elements::new();
     for row in db.expected().lines().map(|it| it.parse::<Value>().unwrap()) {
-        let line = json!({"key": row["key"], "set": row["registers"], "incr": row["counters"], "add": row["sets"]});
+        let line = json!({"key": row["key"], "set": row["registers"], "ranks": row["ranks"], "incr": row["counters"], "add": row["sets"]});
         apply(&mut elements, &line);
     }
     elements
@@ -70,6 +74,17 @@ async fn with_two_logs() -> TestDb {
 
 #[tokio::test(start_paused = true)]
 async fn a_replay_from_any_tide_gives_the_rows_of_every_later_one() {
+    check_replays(set).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replay_gives_the_ranks_too() {
+    let rank = |value: u64| (!value.is_multiple_of(8)).then_some(value as i64 % 5);
+    check_replays(|value| Change::set("r".into(), Json::of(&(value % 3)).unwrap(), rank(value)))
+        .await;
+}
+
+async fn check_replays(set: impl Fn(u64) -> Change) {
     let (mut db, mut states) = (with_two_logs().await, BTreeMap::new());
     for step in 0..300u64 {
         for log in [1, 2] {
@@ -126,4 +141,26 @@ async fn a_write_that_lost_shows_on_request_and_is_never_judged_without_its_riva
 
     let refused = after_the_winner(true, Show::Effects).await.unwrap_err();
     assert!(refused.to_string().contains("may have lost to an earlier one"), "{refused}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rank_loses_to_one_that_is_only_in_the_snapshot() {
+    let ranked = |rank| {
+        let change = Change::set("r".into(), Json::of(&"v").unwrap(), Some(rank));
+        vec![Op { row: row("k"), change }]
+    };
+    let mut db = with_two_logs().await;
+    db.push(1, ranked(9)).await;
+    db.tide().await;
+    db.tide().await;
+    db.compact().await;
+    let after = db.header.tide;
+    for rank in [3, 10] {
+        db.push(2, ranked(rank)).await;
+        db.tide().await;
+    }
+    db.tide().await;
+    let shown = lines(&db, after, Show::AlsoLost).await.unwrap();
+    assert_eq!(shown[0]["lost"], json!({"set": {"r": "v"}, "ranks": {"r": 3}}));
+    assert_eq!((&shown[0]["set"], &shown[1]["ranks"]), (&Value::Null, &json!({"r": 10})));
 }

@@ -31,8 +31,9 @@ fn long_line(key: &str) -> String {
     let members = list(20_100, |n| json!(format!("{}\0\"é", noise(n % 20_000))).to_string());
     let counters = list(9000, |n| format!(r#""c{n}": -1{n}00000000000000000000"#));
     let registers = list(9000, |n| format!(r#""r{n}": [1e400, "{}"]"#, noise(n)));
+    let ranks = list(4500, |n| format!(r#""r{}": {}"#, 2 * n, n as i64 - 9));
     format!(
-        r#" {{"sets": {{"s": [{members}], "none": [], "z": ["", "a"]}}, "counters": {{{counters}}}, "registers": {{"first": 1, {registers}, "last": null}}, "key": "{key}", "table": "t"}} "#
+        r#" {{"ranks": {{{ranks}}}, "sets": {{"s": [{members}], "none": [], "z": ["", "a"]}}, "counters": {{{counters}}}, "registers": {{"first": 1, {registers}, "last": null}}, "key": "{key}", "table": "t"}} "#
     )
 }
 

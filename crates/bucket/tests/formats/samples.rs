@@ -263,6 +263,7 @@ fn value_only_row(number: i128) -> (RowKey, Row) {
         registers: [("route".into(), Json::of(&["LON", "SYD"]).unwrap())].into(),
         counters: [("scans".into(), -(number << 70))].into(),
         sets: [("tags".into(), tags)].into(),
+        ..RowValue::default()
     };
     (row.check().unwrap(), row.into())
 }

@@ -182,7 +182,9 @@ impl Difference {
     fn of_fields(key: &str, then: &RowValue, now: Option<&Row>, options: &Options) -> Option<Self> {
         let is_wanted = |field: &str| options.fields.is_empty() || options.fields.contains(field);
         let (mut registers, mut ranks) = (BTreeMap::new(), BTreeMap::new());
-        for (field, earlier, later) in pairs(&then.registers, now.map(|it| &it.registers), is_wanted) {
+        for (field, earlier, later) in
+            pairs(&then.registers, now.map(|it| &it.registers), is_wanted)
+        {
             let rank = Values {
                 now: now.and_then(|it| it.ranks.get(field.as_str()).copied()),
                 then: then.ranks.get(&field).copied(),
@@ -196,7 +198,7 @@ impl Difference {
         let sets = pairs(&then.sets, now.map(|it| &it.sets), is_wanted);
         let difference = Self {
             registers,
-ranks,
+            ranks,
             counters: counters.filter_map(changed).collect(),
             sets: sets
                 .filter_map(|(field, then, now)| Some((field, members(then, now)?)))
@@ -221,7 +223,8 @@ ranks,
         let sets = self.registers.iter().filter_map(|(field, values)| {
             let (now, then) = self.ranks.get(field).map_or((None, None), |it| (it.now, it.then));
             let set = Change::set(field.clone(), values.then.clone()?, then);
-            let unset = (then.is_some() && now > then).then(|| Change::Unset { field: field.clone() });
+            let unset =
+                (then.is_some() && now > then).then(|| Change::Unset { field: field.clone() });
             Some(unset.into_iter().chain([set]))
         });
         let counts = self.counters.iter().filter_map(|(field, Values { now, then })| {

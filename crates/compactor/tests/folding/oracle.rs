@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use proptest::prelude::*;
-use tidemark_crdt::Change;
+use tidemark_crdt::{Change, Json};
 use tidemark_lsm::CompactionOptions;
 use tokio::time::{Duration, timeout};
 
@@ -41,6 +41,7 @@ fn change() -> impl Strategy<Value = Change> {
     let member = || prop_oneof![Just("a"), Just("b")];
     prop_oneof![
         (0..1000usize).prop_map(set),
+        (0..4i64).prop_map(|rank| Change::set("r".into(), Json::of(&rank).unwrap(), Some(rank))),
         Just(Change::Unset { field: "r".into() }),
         any::<i64>().prop_map(|by| Change::Incr { field: "c".into(), by }),
         member().prop_map(|member| Change::Add { field: "s".into(), member: member.into() }),
@@ -79,7 +80,10 @@ fn step_with_large_rows() -> impl Strategy<Value = Step> {
 fn numbered(change: &Change, n: usize) -> Change {
     let mut change = change.clone();
     match &mut change {
-        Change::Set { field, .. } | Change::Unset { field } | Change::Incr { field, .. } => {
+        Change::Set { field, .. }
+        | Change::SetRanked { field, .. }
+        | Change::Unset { field }
+        | Change::Incr { field, .. } => {
             field.push_str(&n.to_string());
         }
         Change::Add { field, member } | Change::Remove { field, member } => {

@@ -58,12 +58,23 @@ fn step(mix: Mix, proposals: f64) -> impl Strategy<Value = Step> {
 }
 
 fn history() -> impl Strategy<Value = (Clocks, Vec<Step>)> {
-    let mixes = vec![[1, 0, 2, 0, 0], [1, 3, 0, 0, 0], [0, 1, 0, 0, 0], [0, 0, 0, 1, 0], [1, 0, 0, 4, 0], [1, 1, 1, 1, 0], [0, 0, 0, 0, 1], [0, 1, 0, 0, 2], [1, 2, 0, 0, 4]];
+    let mixes = vec![
+        [1, 0, 2, 0, 0],
+        [1, 3, 0, 0, 0],
+        [0, 1, 0, 0, 0],
+        [0, 0, 0, 1, 0],
+        [1, 0, 0, 4, 0],
+        [1, 1, 1, 1, 0],
+        [0, 0, 0, 0, 1],
+        [0, 1, 0, 0, 2],
+        [1, 2, 0, 0, 4],
+    ];
     let steps = (prop::sample::select(mixes), prop::sample::select(vec![0.0, 0.3]))
         .prop_flat_map(|(mix, proposals)| prop::collection::vec(step(mix, proposals), 0..130));
     (([skew(), skew(), skew()], any::<bool>()), steps).prop_map(|((skews, raises), steps)| {
         // No write of format 4 has a rank.
-        let is_ranked = |it: &Step| matches!(it, Step::Write { change: Change::SetRanked { .. }, .. });
+        let is_ranked =
+            |it: &Step| matches!(it, Step::Write { change: Change::SetRanked { .. }, .. });
         ((skews, raises || steps.iter().any(is_ranked)), steps)
     })
 }

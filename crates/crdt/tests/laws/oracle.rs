@@ -49,7 +49,8 @@ pub fn read<'a>(events: impl Iterator<Item = &'a Event>, key: &RowKey) -> Option
     let surviving: Vec<_> =
         all.iter().filter(|event| !deletes().any(|d| d.overrules(event))).collect();
 
-    let (mut registers, mut counters, mut ranks) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
+    let (mut registers, mut counters, mut ranks) =
+        (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
     let mut sets: BTreeMap<Text, BTreeSet<Text>> = BTreeMap::new();
     for event in &surviving {
         match event.change() {
@@ -66,8 +67,9 @@ pub fn read<'a>(events: impl Iterator<Item = &'a Event>, key: &RowKey) -> Option
                         || all.iter().any(|b| drops(b) && b.saw(a))
                 };
                 let concurrent = surviving.iter().filter(|a| is_rival(a) && !is_replaced(a));
-                let winner = concurrent
-                    .max_by_key(|event| (event.rank(), event.write.logical_time(), event.log, event.id));
+                let winner = concurrent.max_by_key(|event| {
+                    (event.rank(), event.write.logical_time(), event.log, event.id)
+                });
                 // A checked unset hides the winner, and uncovers no loser.
                 let is_hidden = all.iter().any(|b| is_write(b) && is_checked(b) && b.saw(event));
                 if winner.is_some_and(|winner| winner.id == event.id) && !is_hidden {

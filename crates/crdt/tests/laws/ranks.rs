@@ -77,3 +77,13 @@ fn rising_ranks_keep_one_value_for_each_log_while_the_tidemark_stands_still() {
     }
     assert!(sizes.iter().all(|&size| size < 2 * sizes[0]), "{sizes:?}");
 }
+
+#[test]
+fn the_stored_form_of_a_rank_does_not_change() {
+    let (mut row, mut bytes, write) = (Row::default(), Vec::new(), write(1, 1, &[Some(Some(-2))]));
+    assert_eq!(postcard::to_stdvec(&write.ops[0].change).unwrap(), [7, 1, b'f', 1, b'0', 3]);
+    join(&mut row, 2, &[(1, write)]);
+    row.drop_stable_metadata(2, true);
+    row.encode(&mut bytes);
+    assert_eq!(bytes, [0, 1, 1, b'f', 1, 0, 2, 1, b'0', 3, 0, 0]);
+}

@@ -57,7 +57,11 @@ pub struct Row {
 #[serde(tag = "op", rename_all = "lowercase", deny_unknown_fields)]
 pub enum Op {
     /// Gives a register a value of up to 65,536 bytes as compact JSON.
-    Set { table: Name, key: Key, field: FieldName, value: serde_json::Value,
+    Set {
+        table: Name,
+        key: Key,
+        field: FieldName,
+        value: serde_json::Value,
         /// The highest rank wins, in any order of arrival. A `set` without one, and an `unset`, replace
         /// every value that they have seen.
         #[schema(nullable = false)]

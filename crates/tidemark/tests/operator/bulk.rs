@@ -1,6 +1,7 @@
 //! `revert`, `load` and `delete --prefix` beside other writers, and on rows that they must refuse.
 
 mod counters;
+mod ranks;
 
 use std::io::{BufRead, BufReader, Read};
 use std::process::{Child, ChildStdout, Stdio};

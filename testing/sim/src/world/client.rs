@@ -37,6 +37,8 @@ pub struct Client {
     pub write_pull: Pull,
     /// A page ends with the row that passes this size.
     pub(super) max_page_size: usize,
+    /// Gives ranks to the client's writes, if the plan has them.
+    ranking: Option<World>,
     abandoned: Vec<BoxFuture<'static, ()>>,
 }
 
@@ -51,6 +53,7 @@ impl World {
             disconnects: true,
             write_pull: Pull::Recent,
             max_page_size: (self.plan().answer_memory as usize / 8).clamp(1 << 20, limits::ANSWER),
+            ranking: (self.plan().ranks > 0.0).then(|| self.clone()),
             abandoned: Vec::new(),
         }
     }
@@ -155,7 +158,10 @@ impl Client {
     ) -> Result<Saved, WriteError> {
         let (asked, oracle) = (self.ask(self.write_pull), self.oracle.clone());
         let call = asked.call.clone();
-        let ops = self.world.with_ranks(ops);
+        let ops = match &self.ranking {
+            Some(world) => world.with_ranks(ops),
+            None => ops,
+        };
         let (id, ops) = oracle.lock().send(ops, if_exists, asked);
         let batch = Batch::new(ops).expect("scenarios send only good writes");
         let serving = node.serve(|replica, process| async move {

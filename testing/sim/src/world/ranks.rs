@@ -16,7 +16,8 @@ impl World {
                 Change::Set { field, value }
                     if share > 0.0 && FIELDS.contains(&&*field) && rng.chance(share) =>
                 {
-                    let unset = Op { row: row.clone(), change: Change::Unset { field: field.clone() } };
+                    let unset =
+                        Op { row: row.clone(), change: Change::Unset { field: field.clone() } };
                     let unset_at = rng.below(20);
                     ranked.extend((unset_at == 0).then(|| unset.clone()));
                     let set = Change::set(field, value, Some(self.any_rank()));

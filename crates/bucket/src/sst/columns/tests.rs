@@ -45,7 +45,7 @@ fn gathered(writes: &[(LogId, Write)]) -> Entries {
 }
 
 fn any_op() -> impl Strategy<Value = Op> {
-    ("[ab]{1,3}(:end)?", 0..6, "[fg]", "[xy]{0,2}|.{0,150}", any::<i64>()).prop_map(
+    ("[ab]{1,3}(:end)?", 0..7, "[fg]", "[xy]{0,2}|.{0,150}", any::<i64>()).prop_map(
         |(key, kind, field, text, by)| {
             let (field, value, member) = (field.into(), Json::of(&text).unwrap(), text.into());
             let change = match kind {
@@ -54,6 +54,7 @@ fn any_op() -> impl Strategy<Value = Op> {
                 2 => Change::Incr { field, by },
                 3 => Change::Add { field, member },
                 4 => Change::Remove { field, member },
+                5 => Change::set(field, value, Some(by)),
                 _ => Change::Delete,
             };
             Op { row: RowKey::new("t", &key).unwrap(), change }
