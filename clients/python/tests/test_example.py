@@ -26,6 +26,10 @@ def test_slots_prints_what_its_readme_shows(cluster: Cluster) -> None:
     check_output("slots.py", cluster.start(3))
 
 
+def test_trucks_prints_what_its_readme_shows(cluster: Cluster) -> None:
+    check_output("trucks.py", cluster.start(3))
+
+
 def test_depots_prints_what_its_readme_shows(cluster: Cluster) -> None:
     cluster.flags["replica-1"] = ["--hold=all", "--index=shipments.by_depot=depot,status,kg"]
     check_output("depots.py", cluster.start(3))
