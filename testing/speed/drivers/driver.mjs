@@ -39,7 +39,9 @@ const calls = {
 
   async write({ ops, guard }) {
     await db.write(
-      ops.map(({ op, key, args }) => row(key)[op](...args)),
+      ops.map(({ op, key, args, rank }) =>
+        rank === null ? row(key)[op](...args) : row(key).set(...args, { rank }),
+      ),
       {
         ifExists: guard.kind === "if_exists",
         idempotencyKey: guard.key,

@@ -6,16 +6,22 @@ import time
 from itertools import islice
 from typing import Any
 
-from tidemark import Change, Client, Row, RowId
+from tidemark import Change, Client, Op, Row, RowId
 
 TABLE, INDEX, PAGE = "items", "by_group", 1000
 
 Json = dict[str, Any]
 
 
+def op_of(op: Json) -> Op:
+    ranked = {} if op["rank"] is None else {"rank": op["rank"]}
+    made: Op = getattr(RowId(TABLE, op["key"]), op["op"])(*op["args"], **ranked)
+    return made
+
+
 def write(db: Client, ops: list[Json], guard: Json) -> None:
     db.write(
-        [getattr(RowId(TABLE, op["key"]), op["op"])(*op["args"]) for op in ops],
+        [op_of(op) for op in ops],
         if_exists=guard["kind"] == "if_exists",
         idempotency_key=guard.get("key"),
         only_if=[RowId(TABLE, ops[0]["key"]).is_missing()]

@@ -54,11 +54,13 @@ pub struct Op {
     pub op: String,
     pub key: String,
     pub args: Vec<Value>,
+    /// For a `set`.
+    pub rank: Option<i64>,
 }
 
 impl Op {
     pub fn new<const N: usize>(op: &str, key: &str, args: [Value; N]) -> Self {
-        Self { op: op.into(), key: key.into(), args: args.into() }
+        Self { op: op.into(), key: key.into(), args: args.into(), rank: None }
     }
 
     /// The operation as the HTTP API takes it.
@@ -71,6 +73,7 @@ impl Op {
         };
         let mut json = json!({"op": self.op, "table": TABLE, "key": self.key});
         names.iter().zip(&self.args).for_each(|(name, value)| json[name] = value.clone());
+        self.rank.inspect(|&rank| json["rank"] = rank.into());
         json
     }
 

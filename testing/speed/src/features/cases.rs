@@ -45,6 +45,8 @@ pub const ALL: &[Case] = &[
     case("write, one set", |data| set(1, Data::value, Guard::None, data)),
     case("write, a value of 60 kB", |data| set(1, |it| it.text(60_000).into(), Guard::None, data)),
     case("write 1,000 rows", |data| set(1000, Data::value, Guard::None, data)),
+    case("write, one ranked set", |data| set_ranked(1, data)),
+    case("write 1,000 ranked rows", |data| set_ranked(1000, data)),
     case("write, every operation", every_operation),
     case("write, if_exists", increment_existing),
     case("write, with an own key", |data| {
@@ -110,6 +112,14 @@ fn new_rows(
 fn set(count: usize, value: fn(&mut Data) -> Value, guard: Guard, data: &mut Data) -> Made {
     let (ops, rows) = new_rows(&data.new_key("new/"), count, value, data);
     written(ops, guard, rows)
+}
+
+fn set_ranked(count: usize, data: &mut Data) -> Made {
+    let (mut ops, mut rows) = new_rows(&data.new_key("new/"), count, Data::value, data);
+    for (rank, (op, (_, row))) in (1_800_000_000_000..).zip(ops.iter_mut().zip(&mut rows)) {
+        (op.rank, row["ranks"]) = (Some(rank), json!({"v": rank}));
+    }
+    written(ops, Guard::None, rows)
 }
 
 fn every_operation(data: &mut Data) -> Made {

@@ -76,6 +76,7 @@ fn add_write(command: &mut Command, op: &Op, guard: &Guard) {
     command.args([&op.op, TABLE, &op.key]);
     // The first argument is a name, and the second is JSON.
     command.args(op.args[0].as_str()).arg(op.args[1].to_string());
+    command.args(op.rank.map(|rank| format!("--rank={rank}")));
     match guard {
         Guard::None => command,
         Guard::IfExists => command.arg("--if-exists"),
