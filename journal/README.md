@@ -31,6 +31,7 @@ The code, its tests and its reviews are all the work of language models. An *ind
 | [last-copies](last-copies.md) | Keeping the segments and files that may be all that is left of a saved write. |
 | [keyed-writes](keyed-writes.md) | Writes that take effect once: receipts, proposals and homes. **Partly superseded** by [no-clock](no-clock.md). |
 | [busy-rows](busy-rows.md) | Conflicts by field, and bounds on counters that the gatherer judges: from three writes a second on one row to a thousand. |
+| [ranks](ranks.md) | Registers in which the highest version wins, at no cost to other rows. |
 | [checked-deletes](checked-deletes.md) | Why an expiry, or a delete of an unchanged row, spares a write that it has not seen. |
 | [conditional-writes](conditional-writes.md) | Linearizable conditions on top of proposals, and how slow one row is. |
 | [bulk-writes](bulk-writes.md) | Tying the writes of `revert`, `load` and `delete --prefix` to their reads. |

@@ -69,7 +69,9 @@ fn op_of(Op { op, key, args, rank }: &Op) -> Result<tidemark_client::Op> {
     let row = RowId::new(TABLE, key);
     let number = |value: &Value| value.as_u64().unwrap_or_default();
     Ok(match (&**op, &args[..]) {
-        ("set", [Value::String(field), value]) => rank.iter().fold(row.set(field, value.clone()), |op, &rank| op.rank(rank)),
+        ("set", [Value::String(field), value]) => {
+            rank.iter().fold(row.set(field, value.clone()), |op, &rank| op.rank(rank))
+        }
         ("unset", [Value::String(field)]) => row.unset(field),
         ("incr", [Value::String(field), by]) => row.incr(field, number(by).try_into()?),
         ("add", [Value::String(field), Value::String(member)]) => row.add(field, member),

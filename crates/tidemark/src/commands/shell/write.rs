@@ -22,7 +22,7 @@ pub struct Set {
     #[arg(allow_negative_numbers = true)]
     value: String,
     /// A whole number. The value with the highest rank wins, in any order of arrival
-    #[arg(long, value_name = "N", allow_negative_numbers = true)]
+    #[arg(long, env = "TIDEMARK_RANK", value_name = "N", allow_negative_numbers = true)]
     rank: Option<i64>,
     #[command(flatten)]
     write: WriteFlags,

@@ -11,7 +11,8 @@ async fn ranks_come_back_from_every_copy() {
         (key.to_owned(), json!({"registers": {"at": value}, "ranks": {"at": rank}}))
     };
     let plain = ("c".to_owned(), json!({"registers": {"at": 0}}));
-    let mut db = Database::start("", [ranked("a", 0, 5), ranked("b", 0, -5), plain]).await;
+    let mut db =
+        Database::start("--history 1h", [ranked("a", 0, 5), ranked("b", 0, -5), plain]).await;
     let good = db.export();
     assert!(good.contains(r#""sets":{},"ranks":{"at":-5}}"#), "{good}");
 

@@ -1,0 +1,41 @@
+# Ranks: the highest version wins
+
+## The problem
+
+A dispatch service was built from the manual on `4b6f65b7`. Its scanners and trucks send late and out of order, and shuffled updates left 25 of 30 rows on an old status.
+The workaround was a conditional write in a loop: 14 lines, and a second for each update.
+
+So a `set` can have a `rank`. It must be an ordinary write, the join must stay associative, and rows without ranks must cost what they did.
+
+## The rule
+
+A register already keeps every value that no write has replaced, and shows the last in one order. A ranked write replaces nothing, and the rank comes first in that order.
+Equal ranks need no rule of their own, because a write's logical time is later than that of all it has seen.
+
+These options were weighed on paper. Only the last of each group was built.
+
+| Question | Option | Why not, or why |
+|---|---|---|
+| What does a ranked write replace? | All that it has seen with a lower rank or none | If it drops an `unset` from its layer, that no longer reaches the higher rank in a layer beneath. The result then depends on the order of merges. |
+| | Only lower ranks | It must visit every value for each write, so a busy register makes a tide quadratic. |
+| | **Nothing** | The join is a maximum. Losers are dropped later, where metadata is. |
+| One segment has an `unset` and a ranked `set`. | One value with a flag | A checked unset must drop the one and blank the other, which needs both stamps. |
+| | A second list in each register | Every register grows. |
+| | **One list, with a bit in the key** | The bit is computed, and never stored. |
+| Where is the rank? | A field of each value and each `Change` | 8 to 16 bytes more memory for all, and another stored form. |
+| | **A third variant beside "none" and "some", boxed** | The first two keep their bytes, and the type keeps its size. |
+
+Three cases needed more than that:
+
+- **A write's own operations.** Values of one segment have one origin, so an `unset` cannot tell its own write's rank from that of its neighbour. The write leaves out a ranked value that it later replaces, as it does for adds.
+- **A checked unset** blanks values and leaves them their places. A blank of rank 100 would hide every later update below 100, so it drops ranked values instead.
+- **A tidemark that stands still,** as after a replica's death, would keep every update of a busy register. Whoever has seen a segment has seen the earlier ones of its log.
+  So a merge drops a value that has lost to a later one of its own log. With rising ranks, a register then keeps one value for each log.
+
+## What assumed that a write can lose only to a concurrent one
+
+- **`changes`** judged each write by the few tides that it had not seen. A rank can lose to a value of any age. So for a row with ranks it reads the whole row, from a version that it opens once and then keeps current. Other rows cost nothing more.
+- **The lower bound on a large row's size** took a value without a stamp to hide nothing. With a rank it can.
+- **Digests, and the keys of a `load`,** hash a row's encoding. `ranks` is last and left out if empty, so those of other rows are unchanged.
+
+Parquet files leave ranks out. The export and the digest of a large row hold its ranks in memory, though not its values.
