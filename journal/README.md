@@ -169,6 +169,7 @@ The code, its tests and its reviews are all the work of language models. An *ind
 |---|---|
 | [scale](scale.md) | 1,000 logs, and 300,000 writes a second. |
 | [thousand-replicas](thousand-replicas.md) | 1,000 replicas with a quorum, and the delay in the network. |
+| [where-the-time-goes](where-the-time-goes.md) | The main job at full size: its phases beside the limit, what the machines do, and who is last. |
 | [billions-of-rows](billions-of-rows.md) | Larger blocks, so that the index fits in a replica. |
 
 ### The code itself

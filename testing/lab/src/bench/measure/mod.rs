@@ -5,6 +5,7 @@
 
 pub mod causes;
 pub mod latency;
+pub mod reach;
 pub mod throughput;
 pub mod visibility;
 

@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::latency::Percentiles;
+use super::reach::Reach;
 use crate::bench::check::history::Dot;
 use crate::bench::check::tides::Tides;
 use crate::bench::clock::{Micros, SECOND};
@@ -47,6 +48,9 @@ pub struct Spread {
     pub everywhere: Micros,
     /// In the order of [`Region::ALL`]. A region with no healthy replica has none.
     pub in_region: [Option<Micros>; 3],
+    /// Among the other replicas that stayed healthy: in the whole fleet, and in each region.
+    pub reach: Option<Reach>,
+    pub reach_in_region: [Option<Reach>; 3],
     /// Whether a healthy replica had still not shown the write when the observer ended.
     pub never: bool,
 }
@@ -94,18 +98,30 @@ impl<'a> Visibility<'a> {
     /// How long the write took to show, or `None` if no replica was healthy.
     pub fn spread(&self, write: SavedWrite) -> Option<Spread> {
         let shown = self.shown(&write);
-        let last_in = |wanted: Option<Region>| {
-            let replicas: Vec<_> = (0..self.records.len())
-                .filter(|&replica| wanted.is_none_or(|region| region == self.regions[replica]))
+        let replicas_in = |wanted: Option<Region>| {
+            (0..self.records.len())
+                .filter(move |&replica| wanted.is_none_or(|region| region == self.regions[replica]))
+        };
+        let last_in = |wanted| {
+            let replicas: Vec<_> = replicas_in(wanted)
                 .map(|replica| (&self.records[replica], shown[replica].unwrap_or(self.end)))
                 .collect();
             last_healthy(write.start, &replicas)
         };
         let everywhere = last_in(None)?;
+        let reach_in = |wanted| {
+            let counts = |&it: &usize| {
+                it != write.replica && self.records[it].healthy_during(write.start, everywhere)
+            };
+            let time = |it: usize| shown[it].unwrap_or(self.end).saturating_sub(write.start);
+            Reach::of(replicas_in(wanted).filter(counts).map(|it| (time(it), it)))
+        };
         Some(Spread {
             write,
             everywhere: everywhere - write.start,
             in_region: Region::ALL.map(|region| Some(last_in(Some(region))? - write.start)),
+            reach: reach_in(None),
+            reach_in_region: Region::ALL.map(|region| reach_in(Some(region))),
             never: everywhere >= self.end,
         })
     }
@@ -139,13 +155,19 @@ impl<'a> Visibility<'a> {
         }
     }
 
-    /// Visible times by the writer's region, and then by the region in which they are seen.
-    pub fn by_route(&self, spreads: &[Spread]) -> BTreeMap<Region, BTreeMap<Region, Percentiles>> {
-        let route = |from: Region, to: usize| {
-            let spreads = spreads.iter().filter(|it| self.regions[it.write.replica] == from);
-            (Region::ALL[to], Percentiles::of(spreads.filter_map(|it| it.in_region[to])))
+    /// Sums up the writes of each region, once for each region in which they are seen. `sum_up` is
+    /// given the index of the latter.
+    pub fn by_route<T>(
+        &self,
+        spreads: &[Spread],
+        sum_up: impl Fn(&[&Spread], usize) -> T,
+    ) -> BTreeMap<Region, BTreeMap<Region, T>> {
+        let from = |from| {
+            let writes =
+                Vec::from_iter(spreads.iter().filter(|it| self.regions[it.write.replica] == from));
+            let route = |(index, to)| (to, sum_up(&writes, index));
+            (from, Region::ALL.into_iter().enumerate().map(route).collect())
         };
-        let from = |from| (from, (0..Region::ALL.len()).map(|to| route(from, to)).collect());
         Region::ALL.into_iter().map(from).collect()
     }
 }

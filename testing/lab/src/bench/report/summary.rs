@@ -76,6 +76,15 @@ impl Report {
             let Percentiles { p50, p99, count, .. } = self.visible.visible_ms_outside_faults;
             writeln!(out, "         outside the faults p50 {p50:.0}, p99 {p99:.0} ms of {count}")?;
         }
+        let reach = &self.visible.reach_ms;
+        let [first, half, nine_tenths, last] =
+            [reach.first, reach.half, reach.nine_tenths, reach.last]
+                .map(|it| format!("{:.0}/{:.0}", it.p50, it.p99));
+        writeln!(
+            out,
+            "reach    p50/p99 ms: first other replica {first}, half {half}, 90% {nine_tenths}, last \
+             {last}"
+        )?;
         writeln!(out, "saved    p50/p99 ms: {}", by_region(&self.saved_ms))?;
         let (warm, cold) = (self.warm_read_ms, self.cold_read_ms);
         writeln!(

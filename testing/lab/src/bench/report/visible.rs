@@ -8,6 +8,7 @@ use super::faults::REPORTED_AFTER_FAULT;
 use crate::bench::clock::{SECOND, seconds};
 use crate::bench::drive::Run;
 use crate::bench::measure::latency::Percentiles;
+use crate::bench::measure::reach::{ReachTimes, count_last};
 use crate::bench::measure::visibility::{SpotChecks, Spread, Visibility};
 use crate::cluster::Region;
 
@@ -24,6 +25,13 @@ pub struct Visible {
     pub visible_ms: Percentiles,
     /// By the writer's region, then by the region whose last healthy replica showed the write.
     pub visible_ms_by_route: BTreeMap<Region, BTreeMap<Region, Percentiles>>,
+    /// Until the first of the other replicas showed a write, half of them, 90% and the last.
+    pub reach_ms: ReachTimes,
+    pub reach_ms_by_route: BTreeMap<Region, BTreeMap<Region, ReachTimes>>,
+    /// For each replica, how many of the sampled writes it showed last, and how many of their
+    /// slowest 1%.
+    pub shown_last: Vec<u64>,
+    pub shown_last_of_slowest: Vec<u64>,
     /// Without the writes that are reported with a fault, as `during` or `after`.
     pub visible_ms_outside_faults: Percentiles,
     pub visible_ms_from_any_replica: Percentiles,
@@ -55,9 +63,21 @@ impl Visible {
             })
         };
         let outside_faults = spreads.iter().filter(is_outside_faults).map(|it| it.everywhere);
+        let reaches = spreads.iter().filter_map(|it| it.reach);
+        let mut by_time = Vec::from_iter(&spreads);
+        by_time.sort_by_key(|it| it.everywhere);
+        let slowest = by_time[spreads.len() * 99 / 100..].iter().filter_map(|it| it.reach);
         let visible = Visible {
             visible_ms: Percentiles::of(spreads.iter().map(|it| it.everywhere)),
-            visible_ms_by_route: visibility.by_route(&spreads),
+            visible_ms_by_route: visibility.by_route(&spreads, |writes, to| {
+                Percentiles::of(writes.iter().filter_map(|it| it.in_region[to]))
+            }),
+            reach_ms: ReachTimes::of(reaches.clone()),
+            reach_ms_by_route: visibility.by_route(&spreads, |writes, to| {
+                ReachTimes::of(writes.iter().filter_map(|it| it.reach_in_region[to]))
+            }),
+            shown_last: count_last(reaches, run.fleet.replicas.len()),
+            shown_last_of_slowest: count_last(slowest, run.fleet.replicas.len()),
             visible_ms_outside_faults: Percentiles::of(outside_faults),
             visible_ms_from_any_replica: from_any_replica,
             visible_never: spreads.iter().filter(|spread| spread.never).count(),
