@@ -5,7 +5,8 @@
 //! Four tides are a proof, and four 404s a miss.
 //! The third place is asked when those fail or disagree for long, or no tide comes.
 //!
-//! An overdue probe is one GET in the nearest place, so a reader that falls behind sends fewer requests.
+//! An overdue probe is one GET in the nearest place, and so is one in a backlog. Later tides prove those, so
+//! a reader that falls behind sends fewer requests.
 //! While probes are slow, the nearest place is asked alone first, and the witness then gets a GET.
 //!
 //! A few probes a second also send the third place a HEAD, and do not wait for it. Its 404 makes the
@@ -14,6 +15,7 @@
 //! `sightings` has the rules. This file decides whom to ask, and `requests` how. Both affect only time.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -52,6 +54,8 @@ const MAX_PROOF_INTERVAL: Duration = Duration::from_millis(800);
 const CONFIRM_INTERVAL: Duration = Duration::from_millis(200);
 /// The least time between two reads of the witness's manifest, once a slot has a seal.
 const SUCCESSOR_INTERVAL: Duration = Duration::from_millis(150);
+/// So many tides in a row that were neither timed nor waited for are a backlog.
+const MIN_BACKLOG: TideNo = 24;
 
 pub(super) struct QuorumTides {
     quorum: Quorum,
@@ -72,6 +76,8 @@ pub(super) struct QuorumTides {
     last_overdue: AtomicU64,
     /// Whether the term has acknowledged none of its tides so far. It may have sent many ahead.
     is_new: AtomicBool,
+    /// The tides that have been fetched since a probe was last on time, or found the end.
+    in_a_row: Mutex<Range<TideNo>>,
     absences: Absences,
     /// The tides that no slot had. Each is put back once it is known to count.
     out_of_slot: Mutex<BTreeSet<TideNo>>,
@@ -90,6 +96,7 @@ impl QuorumTides {
         let absences = Absences { quorum: quorum.clone(), sender: absences };
         Self {
             is_new: true.into(),
+            in_a_row: Mutex::default(),
             quorum,
             term,
             detours,
@@ -126,6 +133,17 @@ impl QuorumTides {
 
     fn is_avoided(&self, place: &Place) -> bool {
         self.detours[place.index()].is_avoided()
+    }
+
+    /// Whether the next tides are probably stored, and will be acknowledged by those that follow them.
+    fn is_in_backlog(&self) -> bool {
+        let Range { start, end } = *self.in_a_row.lock();
+        end - start >= MIN_BACKLOG && !self.is_new.load(Relaxed)
+    }
+
+    fn end_backlog(&self) {
+        let mut in_a_row = self.in_a_row.lock();
+        in_a_row.start = in_a_row.end;
     }
 
     /// Whether the manifest shows that `tide` of this term counts.
@@ -297,7 +315,11 @@ impl QuorumTides {
             return Ok(Some(tide));
         }
         // A later tide will prove it.
-        if !counts
+        if !counts && self.is_in_backlog() {
+            if let Some((_, tide)) = download(near, id).await {
+                return Ok(Some(tide));
+            }
+        } else if !counts
             && (self.is_slow.load(Relaxed) || self.is_new.load(Relaxed))
             && let Some(tide) = self.download_from(near, id).await
         {
@@ -307,6 +329,9 @@ impl QuorumTides {
         let at_near = answers.get(near.index()).map(|it| it.held);
         let first_held = self.sightings.lock().of(tide).first_held;
         let Some(first_held) = first_held else {
+            if tide <= self.in_a_row.lock().end {
+                self.end_backlog();
+            }
             // An adopted tide may be left only as its copy.
             return if counts { self.probe_beyond(near, id).await.0 } else { Ok(None) };
         };
@@ -363,7 +388,7 @@ impl QuorumTides {
 
     async fn search_for_proof(&self, tide: TideNo) {
         let (mut interval, writer) = (PROOF_INTERVAL, self.writer());
-        if tide <= self.last_overdue.load(Relaxed) {
+        if tide <= self.last_overdue.load(Relaxed) || self.is_in_backlog() {
             // The tide that acknowledges it is being fetched. A pause can use up only one of these.
             sleep(self.pair()[1].distance() + MIN_PATIENCE).await;
             sleep(PROOF_INTERVAL).await;
@@ -431,6 +456,7 @@ impl SlotSource<Tide> for QuorumTides {
         key: ObjectKey,
         late_by: Duration,
     ) -> BoxFuture<'static, Result<Option<Slot<Tide>>>> {
+        self.end_backlog();
         async move { Ok(self.probe(number_of(key), Some(late_by)).await?.map(Slot::Filled)) }
             .boxed()
     }
@@ -490,6 +516,8 @@ impl TermSource for QuorumTides {
         if tide.header.term_of(tide.header.acknowledged) == Some(self.term) {
             self.is_new.store(false, Relaxed);
         }
+        let (mut in_a_row, number) = (self.in_a_row.lock(), tide.header.tide);
+        *in_a_row = if in_a_row.end == number { in_a_row.start } else { number }..number + 1;
         *self.last_fetched.lock() = Instant::now();
         *self.expected.lock() = Expected::after(tide);
         // The probe that has found this tide may have used the turn, and the next ones are rare.
