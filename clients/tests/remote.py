@@ -20,11 +20,14 @@ from tidemark import (
     Condition,
     Digest,
     Fields,
+    Group,
+    Groups,
     Op,
     Page,
     Row,
     RowId,
     Saved,
+    Totals,
     Version,
     parse_json,
     stringify_json,
@@ -154,6 +157,16 @@ class RemoteClient:
 
     def count(self, table: str, index: str, equals: Any = (), **options: Any) -> Answer[Any]:
         return self._read("count", int, table=table, index=index, equals=equals, **options)
+
+    def sum(self, table: str, index: str, equals: Any = (), **options: Any) -> Answer[Any]:
+        query = {"table": table, "index": index, "equals": equals}
+        return self._read("sum", lambda found: Totals(**found), **query, **options)
+
+    def groups(self, table: str, index: str, equals: Any = (), **options: Any) -> Answer[Any]:
+        def value(found: Any) -> Groups:
+            return Groups([Group(**group) for group in found["groups"]], found["next"])
+
+        return self._read("groups", value, table=table, index=index, equals=equals, **options)
 
     def tables(self, **options: Any) -> Answer[Any]:
         return self._read("tables", list, **options)

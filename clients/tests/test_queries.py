@@ -5,7 +5,7 @@ import threading
 import pytest
 from cluster import Cluster, send
 
-from tidemark import Client, Pull, ReadFailed, RowId
+from tidemark import Client, ExactNumber, Group, Pull, ReadFailed, RowId, Totals
 
 WEIGHTS = {"A": 100, "B": 9, "C": 20, "D": 5}
 
@@ -38,6 +38,50 @@ def test_a_query_finds_the_replica_with_the_index(cluster: Cluster, connect: typ
     backward = db.scan("shipments", before="D", reverse=True, page_size=2)
     assert [row.key for row in backward] == ["C", "B", "A"]
     assert db.tables().value == ["shipments"]
+
+
+def test_rows_are_reversed_added_up_and_grouped(cluster: Cluster, connect: type[Client]) -> None:
+    db = connect(cluster.start(1, "--hold=all", "--index=shipments.heavy=depot,kg"), retry_for=60)
+    long = ExactNumber("1.00000000000000000000000001")
+    loads = {"A": ("SYD", 0.1), "B": ("SYD", 0.2), "C": ("SYD", "n/a"), "D": ("LHR", long)}
+    loads |= {"E": ("LHR", 2**70), "F": ("JFK", 2**70 + 1)}
+    for key, (depot, kg) in loads.items():
+        db.write([RowId("shipments", key).set("depot", depot), RowId("shipments", key).set("kg", kg)])
+
+    backward = db.query("shipments", "heavy", reverse=True, page_size=4)
+    assert "".join(row.key for row in backward) == "CBAEDF"
+    sydney = db.sum("shipments", "heavy", ["SYD"], fields=["kg", "depot"]).value
+    assert sydney == Totals(3, {"kg": 0.3, "depot": 0}, {"kg": 1, "depot": 3})
+    assert db.sum("shipments", "heavy", ["AKL"], fields=["kg"]).value.sums == {"kg": 0}
+
+    first = db.groups("shipments", "heavy", sum=["kg"], reverse=True, limit=2).value
+    rest = db.groups("shipments", "heavy", sum=["kg"], reverse=True, after=first.next).value
+    assert [(it.value, it.count, str(it.sums["kg"])) for it in first.groups + rest.groups] == [
+        ("SYD", 3, "0.3"),
+        ("LHR", 2, f"{2**70 + 1}.00000000000000000000000001"),
+        ("JFK", 1, f"{2**70 + 1}"),
+    ]
+    assert rest.next is None
+    counted = db.groups("shipments", "heavy", ["SYD"], from_=0.2).value
+    assert counted.groups == [Group(0.2, 1), Group("n/a", 1)]
+
+    with pytest.raises(ReadFailed, match="`reverse`"):
+        db.groups("shipments", "heavy", after=first.next)
+    with pytest.raises(ReadFailed, match="`sum` has `price`"):
+        db.sum("shipments", "heavy", fields=["price"])
+
+
+def test_a_query_asks_each_replica_once_for_an_index_that_none_has(
+    cluster: Cluster, connect: type[Client]
+) -> None:
+    db = connect(cluster.start(2), retry_for=60)
+    with pytest.raises(ReadFailed, match=r"--index shipments\.heavy") as raised:
+        db.count("shipments", "heavy")
+    assert raised.value.code == "unavailable"
+    for url in cluster.urls:
+        metrics = send("GET", f"{url}/metrics").splitlines()
+        [refusals] = [line for line in metrics if b'"query"' in line and b"unavailable" in line]
+        assert refusals.endswith(b" 1")
 
 
 def test_a_query_waits_for_its_index_to_restart(cluster: Cluster, connect: type[Client]) -> None:

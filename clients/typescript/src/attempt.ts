@@ -27,6 +27,7 @@ interface Problem extends Envelope {
   readonly outcome?: string;
   readonly shedding?: boolean;
   readonly deleted?: boolean;
+  readonly no_index?: string;
   readonly index?: number;
   readonly tide?: number;
 }
@@ -47,6 +48,8 @@ export class Failure {
     readonly retryAfterMs = 0,
     /** Whether a proxy or a browser may have sent the request before, with another outcome. */
     readonly mayBeRepeat = false,
+    /** Whether the replica at this URL will lack the call's index for as long as it runs. */
+    readonly lacksIndex = false,
   ) {}
 
   /** The error for a call that ends with this failure. A write has `attempts`. */
@@ -132,6 +135,7 @@ export class Sender {
         body,
         answer.retryAfterMs,
         !answer.isDirect,
+        body.no_index !== undefined && answer.cameOn(body.no_index),
       );
     } catch (error) {
       call.signal?.throwIfAborted();

@@ -2,7 +2,7 @@
 
 import { type Json, stringifyJson } from "./json.js";
 import { Row, RowId, type Version } from "./model.js";
-import type { Answer, Digest, Fields, Op, Page, Saved, WatchEvent } from "./model.js";
+import type { Answer, Digest, Fields, Groups, Op, Page, Saved, Totals, WatchEvent } from "./model.js";
 import type * as options from "./options.js";
 import { complete, NO_VECTOR, type SentVersion } from "./vectors.js";
 
@@ -96,12 +96,27 @@ export function page(table: string, given: options.PageOptions): Call<Answer<Pag
 }
 
 export function queryPage(table: string, index: string, given: options.QueryPageOptions) {
-  const { after, limit } = given;
-  return query(table, index, given, { after, limit }, (body) => pageOf(table, body));
+  return query(table, index, given, paging(given), (body) => pageOf(table, body));
 }
 
 export function count(table: string, index: string, given: options.Selection) {
   return query(table, index, given, { count: true }, (body) => (body as { count: number }).count);
+}
+
+export function sum(table: string, index: string, given: options.SumOptions) {
+  // Without `sum`, a replica would answer with rows.
+  const summed = (given as Partial<options.SumOptions>).fields ?? [];
+  return { ...query(table, index, given, { sum: summed }, totalsOf), isSlow: true };
+}
+
+export function groups(table: string, index: string, given: options.GroupOptions) {
+  const sum = given.sum?.length === 0 ? undefined : given.sum;
+  const more = { ...paging(given), group: true, count: true, sum };
+  const call = query(table, index, given, more, (body): Groups => {
+    const { groups, next } = body as Groups;
+    return { groups: groups.map((group) => ({ value: group.value, ...totalsOf(group) })), next };
+  });
+  return { ...call, isSlow: true };
 }
 
 export function tables(given: options.ReadOptions): Call<Answer<string[]>> {
@@ -147,6 +162,15 @@ function query<T>(
   const { equals, from, to, prefix } = given;
   const body = stringifyJson({ table, index, equals, from, to, prefix, ...more });
   return { ...reading("/v1/query", {}, given, value), body, index: `${table}.${index}` };
+}
+
+function paging({ after, limit, reverse }: options.QueryPageOptions): object {
+  return { after, limit, reverse };
+}
+
+function totalsOf(body: unknown): Totals {
+  const { count, sums = {}, skipped = {} } = body as Partial<Totals> & { count: number };
+  return { count, sums: bare(sums), skipped: bare(skipped) };
 }
 
 function reading<T>(

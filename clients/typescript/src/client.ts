@@ -4,7 +4,7 @@ import { Batches } from "./batches.js";
 import * as calls from "./calls.js";
 import { Fleet } from "./fleet.js";
 import type { Json } from "./json.js";
-import type { Answer, Digest, Fields, Op, Page, Row, RowId, Saved } from "./model.js";
+import type { Answer, Digest, Fields, Groups, Op, Page, Row, RowId, Saved, Totals } from "./model.js";
 import type * as options from "./options.js";
 import { allRows, type Rows } from "./rows.js";
 import { Session } from "./session.js";
@@ -131,6 +131,20 @@ export class Client {
     options: options.Selection = {},
   ): Promise<Answer<number>> {
     return this.#send(calls.count(table, index, options));
+  }
+
+  /** That number, and the exact sums of some `fields` of the index. */
+  async sum(table: string, index: string, options: options.SumOptions): Promise<Answer<Totals>> {
+    return this.#send(calls.sum(table, index, options));
+  }
+
+  /** Up to `limit` groups, one for each value of the first field that `equals` leaves open. */
+  async groups(
+    table: string,
+    index: string,
+    options: options.GroupOptions = {},
+  ): Promise<Answer<Groups>> {
+    return this.#send(calls.groups(table, index, options));
   }
 
   /** The names of the tables that have any row, in order. */

@@ -39,6 +39,10 @@ export class Exchange {
     return this.response.isDirect;
   }
 
+  cameOn(connectionId: string): boolean {
+    return this.response.cameOn(connectionId);
+  }
+
   get retryAfterMs(): number {
     const seconds = this.response.retryAfter ?? "";
     return /^\d+$/.test(seconds) ? 1000 * Number(seconds) : 0;

@@ -172,6 +172,7 @@ export class Fleet {
     order ??= this.replicas.order();
     let isInDoubt = false;
     const restEnds = new Map<Replica, number>();
+    const withoutIndex = new Set<Replica>();
     for (let round = 0; ; round++) {
       let [failure, isMisdated] = [undefined as Failure | undefined, false];
       for (let at = 0; at < order.length; at++) {
@@ -195,6 +196,8 @@ export class Fleet {
         isInDoubt ||= attempts !== undefined && !failure.isRefused;
         const isFinal = PERMANENT.has(code) || (call.isBatch && code === "behind_session");
         if (isFinal && !isMisdated) throw failure.toError(attempts);
+        if (failure.lacksIndex) withoutIndex.add(replica);
+        if (withoutIndex.size === this.replicas.all.length) throw failure.toError(attempts);
         await this.#avoidIfAtFault(replica, code, deadline);
         if (attempts && round === 0 && replica === order[0]) {
           await permit.move(this.#lanes.resends, this.#spareMs(deadline), call.signal);

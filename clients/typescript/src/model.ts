@@ -231,6 +231,27 @@ export interface Page {
   readonly tooLarge: RowId[];
 }
 
+/** How many rows there are, and the sums of some of their fields. */
+export interface Totals {
+  readonly count: number;
+  /** Each is exact: a `bigint` or an `ExactNumber` where a `number` would round it. */
+  readonly sums: Partial<Record<string, number | bigint | ExactNumber>>;
+  /** For each of those fields, the rows in which it is no number. */
+  readonly skipped: Partial<Record<string, number>>;
+}
+
+/** The totals of the rows that have `value` in a field. */
+export interface Group extends Totals {
+  readonly value: Json;
+}
+
+/** One page of groups. */
+export interface Groups {
+  readonly groups: Group[];
+  /** The following page's `after`, if there is one. */
+  readonly next: string | null;
+}
+
 /** One page of a row. */
 export interface Fields {
   /** Has only this page's registers, counters and set members. A set may go on in the next. */

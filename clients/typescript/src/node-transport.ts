@@ -69,12 +69,19 @@ function connectionId(socket: Socket): string {
 
 class NodeResponse implements HttpResponse {
   readonly isDirect: boolean;
+  readonly #connectionId: string | undefined;
   #pieces: AsyncIterator<string, undefined> | undefined;
 
   constructor(private readonly message: http.IncomingMessage) {
     message.setEncoding("utf8");
+    // Only a failure names a connection. The socket forgets its ends once it has closed.
+    this.#connectionId = this.status >= 400 ? connectionId(message.socket) : undefined;
     const named = message.headers["tidemark-connection"];
-    this.isDirect = named !== undefined && named === connectionId(message.socket);
+    this.isDirect = typeof named === "string" && this.cameOn(named);
+  }
+
+  cameOn(id: string): boolean {
+    return id === this.#connectionId;
   }
 
   get status(): number {

@@ -85,6 +85,21 @@ export interface Selection extends ReadOptions {
   prefix?: string;
 }
 
+export interface QueryPageOptions extends Selection, Paging {
+  /** Begin with the last row or group. */
+  reverse?: boolean;
+}
+
+export interface SumOptions extends Selection {
+  /** The fields of the index to add up. */
+  fields: readonly string[];
+}
+
+export interface GroupOptions extends QueryPageOptions {
+  /** The fields of the index to add up in each group. Without any, groups are only counted. */
+  sum?: readonly string[];
+}
+
 /** For a call that reads every page. */
 export interface AllPages {
   /** 500 by default. */
@@ -94,7 +109,6 @@ export interface AllPages {
 }
 
 export type ScanOptions = Omit<PageOptions, "limit"> & AllPages;
-export type QueryPageOptions = Selection & Paging;
 export type QueryOptions = Omit<QueryPageOptions, "limit"> & AllPages;
 
 export interface WatchOptions extends CallOptions {

@@ -16,6 +16,8 @@ export interface HttpResponse {
   readonly retryAfter: string | undefined;
   /** Whether it names this very connection, which shows that nothing repeated the request. */
   readonly isDirect: boolean;
+  /** Whether a replica would name this very connection as `id`. */
+  cameOn(id: string): boolean;
   /** The whole body. */
   text(): Promise<string>;
   /** The next piece of the body, or `undefined` at its end. */
@@ -46,6 +48,7 @@ export const fetchTransport: Transport = {
       status: response.status,
       retryAfter: response.headers.get("retry-after") ?? undefined,
       isDirect: false,
+      cameOn: () => false,
       text: () => response.text(),
       async read() {
         reader ??= response.body?.pipeThrough(new TextDecoderStream()).getReader();

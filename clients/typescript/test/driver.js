@@ -74,6 +74,8 @@ const calls = {
   query_page: (db, given) => answer(db.queryPage(given.table, given.index, options(given))),
   query: (db, given) => allRows(given, (all) => db.query(given.table, given.index, all)),
   count: (db, given) => answer(db.count(given.table, given.index, options(given))),
+  sum: (db, given) => answer(db.sum(given.table, given.index, options(given))),
+  groups: (db, given) => answer(db.groups(given.table, given.index, options(given))),
   tables: (db, given) => answer(db.tables(given)),
   digest: (db, given) => answer(db.digest(given)),
   status: (db) => db.status(),

@@ -2,7 +2,7 @@
 //!
 //! - [`JsonOp`] is one operation of a write, and [`Pull`] the consistency level of a request.
 //! - [`JsonCondition`] and [`IfExists`] say what a write requires.
-//! - [`Query`] asks a secondary index for rows.
+//! - [`Query`] asks a secondary index for rows, for their [`Totals`] or for [`Groups`] of them.
 //! - [`Code`] says why a request failed, and [`Outcome`] whether a failed write may still appear.
 //! - [`connection_id`] tells a client whether a refusal has come through a proxy.
 //!
@@ -15,6 +15,7 @@ mod list;
 mod op;
 mod pull;
 mod query;
+mod totals;
 mod value;
 
 pub use condition::{IfExists, JsonCondition, JsonRow, parse_conditions};
@@ -24,4 +25,5 @@ pub use list::list_of_up_to;
 pub use op::{JsonOp, OpKind, parse_batch, present};
 pub use pull::Pull;
 pub use query::Query;
+pub use totals::{Group, Groups, Totals};
 pub use value::to_json;

@@ -1,6 +1,8 @@
 //! The body of `POST /v1/query`.
 
-use serde::{Deserialize, Serialize};
+use std::ops::Not;
+
+use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::Value;
 use tidemark_crdt::{Invalid, Json, RowKey, Text, check_name, limits};
 
@@ -40,6 +42,16 @@ pub struct Query {
     /// Asks for the number of rows instead of a page. In Rust, the method that is called decides.
     #[serde(default)]
     pub count: bool,
+    /// Whether the last row or group comes first.
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub reverse: bool,
+    /// Asks for the sums of these fields of the index instead of a page.
+    #[serde(default, deserialize_with = "some_fields", skip_serializing_if = "Option::is_none")]
+    pub sum: Option<Vec<Text>>,
+    /// Asks for a count or sums for each value of the first field that is not fixed. In Rust, the
+    /// method that is called decides.
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub group: bool,
     /// Why a value that was given has no JSON form.
     #[serde(skip)]
     bad_value: Option<String>,
@@ -53,7 +65,22 @@ impl Query {
     pub fn new(table: &str, index: &str) -> Self {
         let (table, index) = (table.into(), index.into());
         let (equals, from, to, prefix, after, limit, count, bad_value) = Default::default();
-        Self { table, index, equals, from, to, prefix, after, limit, count, bad_value }
+        let (reverse, sum, group) = Default::default();
+        Self {
+            table,
+            index,
+            equals,
+            from,
+            to,
+            prefix,
+            after,
+            limit,
+            count,
+            reverse,
+            sum,
+            group,
+            bad_value,
+        }
     }
 
     /// Fixes the next of the index's fields.
@@ -94,7 +121,20 @@ impl Query {
         Self { limit: Some(rows), ..self }
     }
 
-    /// The most rows in a page.
+    /// Begins with the last row or group.
+    #[must_use]
+    pub fn reverse(self) -> Self {
+        Self { reverse: true, ..self }
+    }
+
+    /// Names a field of the index whose sum is wanted, in totals and in groups.
+    #[must_use]
+    pub fn sum(mut self, field: &str) -> Self {
+        self.sum.get_or_insert_default().push(field.into());
+        self
+    }
+
+    /// The most rows or groups in a page.
     pub fn page_size(&self) -> usize {
         self.limit.unwrap_or(DEFAULT_LIMIT)
     }
@@ -107,6 +147,16 @@ impl Query {
         if !(1..=limits::ROWS).contains(&self.page_size()) {
             return Err(Invalid::Malformed(format!("`limit` must be from 1 to {}", limits::ROWS)));
         }
+        let Some(summed) = &self.sum else { return Ok(()) };
+        if summed.is_empty() {
+            return Err(Invalid::Malformed("`sum` must name at least one field".into()));
+        }
+        for (at, field) in summed.iter().enumerate() {
+            check_name("field", field)?;
+            if summed[..at].contains(field) {
+                return Err(Invalid::Malformed(format!("`sum` names `{field}` twice")));
+            }
+        }
         Ok(())
     }
 
@@ -118,4 +168,12 @@ impl Query {
     fn json(&mut self, value: impl Into<Value> + Serialize) -> Option<Json> {
         to_json(value).map_err(|why| self.bad_value = Some(why)).ok()
     }
+}
+
+fn some_fields<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Vec<Text>>, D::Error> {
+    #[derive(Deserialize)]
+    struct Fields(
+        #[serde(deserialize_with = "list_of_up_to::<{ Query::MAX_FIELDS }, _, _>")] Vec<Text>,
+    );
+    Ok(Option::deserialize(from)?.map(|Fields(fields)| fields))
 }

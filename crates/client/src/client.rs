@@ -27,6 +27,8 @@ pub(crate) enum Needs<'a> {
     /// Rows, for a call that began at this time, in a batch.
     RowsSince(Instant),
     Index(&'a str),
+    /// An index, and the time to add up any number of its entries.
+    Totals(&'a str),
     /// Only what it has at once. That it is behind is then no sign of a fault.
     NoWait,
 }
@@ -270,17 +272,19 @@ impl Client {
                 decode(&body).map_err(|error| attempt.broken(&error))
             }
         };
-        let expected = if pull == Pull::Strong || path == DIGEST {
-            ExpectedLatency::Slow
-        } else {
-            ExpectedLatency::Quick
-        };
+        let expected =
+            if pull == Pull::Strong || path == DIGEST || matches!(needs, Needs::Totals(_)) {
+                ExpectedLatency::Slow
+            } else {
+                ExpectedLatency::Quick
+            };
         let on_failure = |_, failure: &mut Failure| {
             self.note_failure(sent, failure);
             failure.is_final |=
                 needs == Needs::NoWait && failure.error.code() == Some(Code::BehindSession);
         };
-        let index = if let Needs::Index(index) = needs { Some(index) } else { None };
+        let index =
+            if let Needs::Index(index) | Needs::Totals(index) = needs { Some(index) } else { None };
         let host = index.and_then(|index| self.fleet.index_hosts.get(index));
         let began = if let Needs::RowsSince(began) = needs { began } else { Instant::now() };
         let begin = |first| self.fleet.begin(first, Access::Read, expected).since(began);

@@ -3,6 +3,7 @@
 mod attempt;
 mod connections;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -129,6 +130,7 @@ impl Fleet {
                 detail,
             });
         }
+        let mut without_index = BTreeSet::new();
         loop {
             self.check_nearer_replica();
             if makes_key() && !self.keys.has_clock() {
@@ -162,7 +164,8 @@ impl Fleet {
                 self.connections.renew(sent, &self.options);
             }
             on_failure(replica, &mut failure);
-            if failure.is_final {
+            without_index.extend(failure.lacks_index.then_some(replica));
+            if failure.is_final || without_index.len() == self.replicas.len() {
                 return Err(failure.error);
             }
             let condition =

@@ -6,13 +6,22 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use crate::client::{Needs, json_body};
-use crate::{Answer, Client, Error, Page, Pull, Query, Rows};
+use crate::{Answer, Client, Error, Groups, Page, Pull, Query, Rows, Totals};
+
+/// What a query is answered with.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Wanted {
+    Rows,
+    Count,
+    Sum,
+    Groups,
+}
 
 impl Client {
     /// One page of the rows that `query` asks for, at one version. It goes to the nearest replica
     /// that has the index.
     pub async fn query_page(&mut self, query: &Query, pull: Pull) -> Result<Answer<Page>, Error> {
-        self.send_query(query.clone(), false, pull).await
+        self.send_query(query.clone(), Wanted::Rows, pull).await
     }
 
     /// Every row that `query` asks for, fetched a page at a time, as [`Self::scan`] does. A row whose
@@ -34,7 +43,23 @@ impl Client {
         struct Counted {
             count: u64,
         }
-        Ok(self.send_query(query.clone(), true, pull).await?.map(|Counted { count }| count))
+        Ok(self
+            .send_query(query.clone(), Wanted::Count, pull)
+            .await?
+            .map(|Counted { count }| count))
+    }
+
+    /// That number, and the exact sums of the fields that `query` names with [`Query::sum`].
+    pub async fn sum(&mut self, query: &Query, pull: Pull) -> Result<Answer<Totals>, Error> {
+        if query.sum.is_none() {
+            return Err(Error::Usage("name the fields to add up with `Query::sum`".into()));
+        }
+        self.send_query(query.clone(), Wanted::Sum, pull).await
+    }
+
+    /// One page of counts, and of any sums, for each value of the first field that `query` leaves open.
+    pub async fn groups(&mut self, query: &Query, pull: Pull) -> Result<Answer<Groups>, Error> {
+        self.send_query(query.clone(), Wanted::Groups, pull).await
     }
 
     /// The names of the tables that have any row, in order.
@@ -50,13 +75,17 @@ impl Client {
     async fn send_query<T: DeserializeOwned>(
         &mut self,
         mut query: Query,
-        count: bool,
+        wanted: Wanted,
         pull: Pull,
     ) -> Result<Answer<T>, Error> {
         query.check_values().map_err(|why| Error::Usage(why.to_string()))?;
-        query.count = count;
+        (query.count, query.group) = (wanted != Wanted::Rows, wanted == Wanted::Groups);
+        query.sum.take_if(|_| matches!(wanted, Wanted::Rows | Wanted::Count));
         let index = format!("{}.{}", query.table, query.index);
-        self.send_read_of(Needs::Index(&index), Method::POST, "/v1/query", pull, json_body(&query))
-            .await
+        let needs = match wanted {
+            Wanted::Rows | Wanted::Count => Needs::Index(&index),
+            Wanted::Sum | Wanted::Groups => Needs::Totals(&index),
+        };
+        self.send_read_of(needs, Method::POST, "/v1/query", pull, json_body(&query)).await
     }
 }

@@ -36,6 +36,12 @@ pub struct Problem {
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     #[schema(required = false)]
     pub deleted: bool,
+    /// Present if this `unavailable` means that the replica was not started with the index. It names
+    /// the connection as `Tidemark-Connection` does. If that is the client's own, no proxy has chosen
+    /// the replica, and asking again is useless.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = String, required = false)]
+    pub no_index: Option<Box<str>>,
     /// Present if a condition was false.
     #[serde(flatten)]
     #[schema(inline, value_type = FalseCondition)]
@@ -90,6 +96,7 @@ impl Problem {
             shedding: false,
             session: None,
             deleted: false,
+            no_index: None,
             false_condition: None,
             keyed: None,
         }

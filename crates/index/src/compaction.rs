@@ -8,6 +8,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use crate::direction::Direction;
 use crate::entries::{EntryRange, starting_with};
 use crate::files::{Files, Result};
 use crate::merge::Merge;
@@ -68,7 +69,7 @@ impl Compaction {
     pub async fn step(&self, tree: &Tree, files: &Files) -> Result<Step> {
         let runs: Vec<_> =
             self.inputs.iter().filter_map(|id| Some(&**tree.runs.get(id)?)).collect();
-        let mut merge = Merge::open(files, &runs, &[], &self.range).await?;
+        let mut merge = Merge::open(files, &runs, &[], &self.range, Direction::Ascending).await?;
         let output = merge.write_file().await?;
         Ok(Step(output, merge.peek().unwrap_or(&self.range.end).to_vec()))
     }

@@ -58,6 +58,13 @@ impl Directory {
     pub fn end_within(&self, first: usize, bytes: u64) -> usize {
         self.offsets.partition_point(|&offset| offset < self.offsets[first] + bytes)
     }
+
+    /// The first of the blocks before `end` that end within `bytes` of it.
+    pub fn start_within(&self, end: usize, bytes: u64) -> usize {
+        self.offsets
+            .partition_point(|&offset| offset + bytes <= self.offsets[end])
+            .saturating_sub(1)
+    }
 }
 
 /// A block that has been read, and not yet decoded.

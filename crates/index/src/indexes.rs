@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use tidemark_api::{Groups, Totals};
 use tidemark_bucket::format::TideId;
 use tidemark_bucket::sst::KeyRange;
 use tidemark_bucket::{Bucket, Nonce};
@@ -20,7 +21,7 @@ use crate::files::{Files, Result};
 use crate::overlay::{Overlay, PageEntries};
 use crate::page_cache::PageCache;
 use crate::recent_rows::RecentRows;
-use crate::search::Search;
+use crate::search::{Search, Summed};
 use crate::selection::Selection;
 use crate::slot::{IndexState, IndexStatus, Slot};
 use crate::tree::{Tree, write_run};
@@ -322,6 +323,20 @@ impl Reader<'_> {
     pub async fn count(&self, overlay: Overlay<'_>) -> Result<u64> {
         let counted = self.search(overlay.selection).count(overlay.count_change).await;
         counted.map_err(|problem| self.discard(&problem))
+    }
+
+    /// The totals of the selection of `overlay`, with its changes.
+    pub async fn totals(&self, overlay: Overlay<'_>) -> Result<Summed<Totals>> {
+        let changes = overlay.tallies.expect("the overlay is for totals");
+        let totals = self.search(overlay.selection).totals(changes).await;
+        totals.map_err(|problem| self.discard(&problem))
+    }
+
+    /// The first `limit` groups of the selection of `overlay`, with its changes.
+    pub async fn groups(&self, overlay: Overlay<'_>, limit: usize) -> Result<Summed<Groups>> {
+        let changes = overlay.tallies.expect("the overlay is for totals");
+        let groups = self.search(overlay.selection).groups(changes, limit).await;
+        groups.map_err(|problem| self.discard(&problem))
     }
 
     /// Discards the index because of `problem`, and says why the query gets no answer.

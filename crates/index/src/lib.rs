@@ -14,14 +14,18 @@
 //!
 //! | Modules | Job |
 //! |---|---|
-//! | `order`, `entries`, `definition`, `selection`, `overlay`, `recent_rows` | From rows to entries, and from a query to a range of them |
-//! | `page_cache`, `files`, `run`, `merge`, `tree`, `compaction`, `search` | One index on the disk |
+//! | `order`, `decode`, `decimal`, `entries`, `direction`, `definition`, `selection`, `tally`, `overlay`, `recent_rows` | From rows to entries, from a query to a range of them, and from those to totals |
+//! | `page_cache`, `files`, `run`, `cursor`, `merge`, `tree`, `compaction`, `search` | One index on the disk |
 //! | `slot`, `checkpoint`, `indexes`, `changes`, `upkeep` | The life of a replica's indexes: building, saving and discarding |
 
 mod changes;
 mod checkpoint;
 mod compaction;
+mod cursor;
+mod decimal;
+mod decode;
 mod definition;
+mod direction;
 mod entries;
 mod files;
 mod indexes;
@@ -34,6 +38,7 @@ mod run;
 mod search;
 mod selection;
 mod slot;
+mod tally;
 #[cfg(test)]
 mod tests;
 mod tree;
@@ -47,5 +52,6 @@ pub use self::order::{are_equal, compare, encode_number};
 pub use self::overlay::{Overlay, PageEntries};
 pub use self::page_cache::PageCache;
 pub use self::recent_rows::RecentRows;
+pub use self::search::Summed;
 pub use self::selection::Selection;
 pub use self::slot::{IndexState, IndexStatus};

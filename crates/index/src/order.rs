@@ -12,15 +12,16 @@ use serde_bytes::ByteBuf;
 use serde_json::value::RawValue;
 
 /// Ends a string, a list or a number's digits. It sorts before all that could continue them.
-const END: u8 = 1;
+pub(crate) const END: u8 = 1;
 /// Arrays and objects that are nested deeper than this are compared as text, which bounds the stack.
 const MAX_DEPTH: usize = 32;
 /// An exponent of up to this size takes one byte.
 const MAX_SHORT_EXPONENT: i64 = 100;
 
 /// The first byte of a value.
+#[derive(Clone, Copy, strum::FromRepr)]
 #[repr(u8)]
-enum Tag {
+pub(crate) enum Tag {
     Null = 2,
     False,
     True,
@@ -160,6 +161,41 @@ fn encode_exponent(exponent: i64, out: &mut Vec<u8>) {
     }
 }
 
+/// An encoded number: `0.DIGITS` times ten to the power of `exponent`.
+pub(crate) struct Number<'a> {
+    pub is_negative: bool,
+    pub exponent: i64,
+    digits: &'a [u8],
+    /// What follows the number.
+    pub rest: &'a [u8],
+}
+
+impl<'a> Number<'a> {
+    /// The value with which `encoded` begins, if that is a number.
+    pub fn of(encoded: &'a [u8]) -> Option<Self> {
+        let (&tag, mut rest) = encoded.split_first()?;
+        let is_negative = match Tag::from_repr(tag)? {
+            Tag::Zero => return Some(Self { is_negative: false, exponent: 0, digits: &[], rest }),
+            Tag::Negative => true,
+            Tag::Positive => false,
+            _ => return None,
+        };
+        let plain = |byte: &u8| if is_negative { byte.wrapping_neg() } else { *byte };
+        let mut exponent = i64::from(plain(rest.split_off_first()?)) - 128;
+        if exponent.abs() > MAX_SHORT_EXPONENT {
+            let text = Vec::from_iter(rest.split_off(..20)?.iter().map(plain));
+            exponent = i64::MIN.checked_add_unsigned(str::from_utf8(&text).ok()?.parse().ok()?)?;
+        }
+        let digits = rest.split_off(..rest.iter().position(|byte| plain(byte) == END)?)?;
+        Some(Self { is_negative, exponent, digits, rest: &rest[1..] })
+    }
+
+    /// The significant digits, each from 0 to 9. Zero has none.
+    pub fn digits(&self) -> impl Iterator<Item = u8> {
+        self.digits.iter().map(|&it| if self.is_negative { it.wrapping_neg() } else { it } & 0xf)
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
@@ -170,6 +206,9 @@ mod tests {
         let mut out = Vec::new();
         encode(json, &mut out);
         assert!(!out.contains(&0), "{json}");
+        let mut again = Vec::new();
+        encode(crate::decode::decode(&out).unwrap().as_str(), &mut again);
+        assert_eq!(again, out, "{json} is not decoded to an equal value");
         out
     }
 

@@ -23,7 +23,7 @@ impl Slice {
     }
 
     /// The part of the slice from `start` up to `end`, if there is one.
-    fn clipped(&self, start: &[u8], end: &[u8]) -> Option<Self> {
+    pub fn clipped(&self, start: &[u8], end: &[u8]) -> Option<Self> {
         let (start, end) = (start.max(&self.range.start), end.min(&self.range.end));
         (start < end).then(|| {
             let range = start.to_vec()..end.to_vec();

@@ -1,16 +1,26 @@
-//! Finding and counting the entries of a selection.
+//! Finding, counting and adding up the entries of a selection.
 
 use std::collections::BTreeSet;
 
-use crate::entries::{EntryRange, successor};
+use tidemark_api::{Group, Groups, Totals};
+use tidemark_crdt::Invalid;
+
+use crate::entries::EntryRange;
 use crate::files::{Files, Result};
+use crate::merge::Merge;
 use crate::overlay::PageEntries;
 use crate::selection::Selection;
+use crate::tally::{Tallies, Tally};
 use crate::tree::Tree;
 
 /// A search that passes this many removed entries asks for a compaction of their range.
 const MAX_REMOVED_ENTRIES: u64 = 8192;
+/// A page of groups ends once their values have this many bytes.
+const MAX_GROUPS_SIZE: usize = 1 << 20;
 const INCONSISTENT: &str = "its runs did not add up";
+
+/// What an intact index answers: totals, unless a sum is too long.
+pub type Summed<T> = std::result::Result<T, Invalid>;
 
 /// One query's search of a tree.
 pub(crate) struct Search<'a> {
@@ -22,7 +32,7 @@ pub(crate) struct Search<'a> {
     pub on_waste: Box<dyn Fn(EntryRange) + Send + Sync + 'a>,
 }
 
-impl Search<'_> {
+impl<'a> Search<'a> {
     /// Fills `page` with the first entries, except those of the rows `moved`.
     pub async fn fill(&self, page: &mut PageEntries, moved: &BTreeSet<&[u8]>) -> Result<()> {
         self.visit(|entry| moved.contains(self.selection.key_of(entry)) || page.offer(entry)).await
@@ -50,10 +60,61 @@ impl Search<'_> {
         count.try_into().map_err(|_| INCONSISTENT.into())
     }
 
+    /// The totals of all entries, and of the `changes`.
+    pub async fn totals(&self, mut changes: Tallies<'a>) -> Result<Summed<Totals>> {
+        let mut merge = self.tree.read(self.files, self.selection).await?;
+        Ok(self.tally(&[], &mut merge, &mut changes).await?.into_totals())
+    }
+
+    /// The first `limit` groups that have an entry, with the `changes`.
+    pub async fn groups(&self, mut changes: Tallies<'a>, limit: usize) -> Result<Summed<Groups>> {
+        let (selection, direction) = (self.selection, self.selection.direction);
+        let mut merge = self.tree.read(self.files, selection).await?;
+        let (mut page, mut size, mut last, mut emptied) = (Groups::default(), 0, Vec::new(), 0);
+        loop {
+            let stored = merge.peek().map(|entry| selection.group_of(entry));
+            let changed = direction.first(changes.keys()).map(Vec::as_slice);
+            let next = stored.into_iter().chain(changed).min_by(|a, b| direction.compare(a, b));
+            let Some(group) = next.map(<[u8]>::to_vec) else { return Ok(Ok(page)) };
+            let tally = self.tally(&group, &mut merge, &mut changes).await?;
+            if tally.count == 0 {
+                emptied += 1;
+                if emptied == MAX_REMOVED_ENTRIES && !selection.is_filtered() {
+                    self.report_waste_before(selection.cut_after_group(&group));
+                }
+            } else if page.groups.len() == limit || size > MAX_GROUPS_SIZE {
+                page.next = Some(selection.cursor_after(&last).into());
+                return Ok(Ok(page));
+            } else {
+                let value = selection.value_of(&group).ok_or("it had a malformed entry")?;
+                (size, last) = (size + value.as_str().len(), group);
+                match tally.into_totals() {
+                    Ok(totals) => page.groups.push(Group::new(value, totals)),
+                    Err(too_long) => return Ok(Err(too_long)),
+                }
+            }
+        }
+    }
+
+    /// Takes `group`, which must be the first, out of `merge` and `changes`.
+    async fn tally(
+        &self,
+        group: &[u8],
+        merge: &mut Merge<'_>,
+        changes: &mut Tallies<'a>,
+    ) -> Result<Tally<'a>> {
+        let mut tally = changes.remove(group).unwrap_or_else(|| Tally::new(self.selection));
+        merge.tally_to(&self.selection.cut_after_group(group), self.selection, &mut tally).await?;
+        if tally.is_possible() { Ok(tally) } else { Err(INCONSISTENT.into()) }
+    }
+
+    fn report_waste_before(&self, cut: Vec<u8>) {
+        (self.on_waste)(self.selection.direction.split(&self.selection.range, cut).0);
+    }
+
     /// Shows each entry to `take`, until that returns false.
     async fn visit(&self, mut take: impl FnMut(&[u8]) -> bool) -> Result<()> {
-        let range = &self.selection.range;
-        let mut merge = self.tree.read(self.files, range).await?;
+        let mut merge = self.tree.read(self.files, self.selection).await?;
         let (mut present, mut removed) = (0, 0u64);
         while let Some((entry, weight)) = merge.next().await? {
             match weight {
@@ -62,10 +123,10 @@ impl Search<'_> {
                 _ => return Err(INCONSISTENT.into()),
             }
             if weight == 0 && removed.is_multiple_of(MAX_REMOVED_ENTRIES) && removed > present {
-                (self.on_waste)(range.start.clone()..successor(entry));
+                self.report_waste_before(self.selection.direction.cut_after(entry));
             }
             match self.selection.skip_from(entry) {
-                Some(bound) => merge.skip_to(&bound).await?,
+                Some(cut) => merge.skip_to(&cut).await?,
                 None if weight == 1 && !take(entry) => break,
                 None => {}
             }

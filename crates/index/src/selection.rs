@@ -1,7 +1,8 @@
 //! The entries that a query asks for, and its cursors.
 //!
 //! A cursor is the last entry of a page, with a checksum. It names no replica and no version, so
-//! any replica with the same index can continue from it.
+//! any replica with the same index can continue from it. For a page of groups it is what all entries
+//! of the last group begin with. The checksum tells these apart, and the two directions too.
 
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
@@ -9,7 +10,8 @@ use tidemark_api::Query;
 use tidemark_crdt::{Invalid, Json, Row, RowKey, Text};
 
 use crate::definition::{IndexDefinition, push_value};
-use crate::entries::{ABOVE_ALL, Entries, EntryRange, starting_with, successor};
+use crate::direction::Direction;
+use crate::entries::{ABOVE_ALL, Entries, EntryRange, starting_with};
 
 /// A range of an index's entries, of which only those count whose rows have a key prefix.
 #[derive(Clone, Debug)]
@@ -18,11 +20,29 @@ pub struct Selection {
     pub(crate) range: EntryRange,
     /// Empty if every entry in the range counts.
     prefix: Text,
+    pub(crate) direction: Direction,
+    /// The places of the summed fields among the index's.
+    pub(crate) summed: Vec<usize>,
+    /// If the entries are grouped, the bytes that the values of `equals` take in each.
+    grouped_after: Option<usize>,
 }
 
 impl Selection {
-    /// What `query` asks of the index with `definition`.
+    /// The rows that `query` asks of the index with `definition`.
     pub fn new(definition: &IndexDefinition, query: &Query) -> Result<Self, Invalid> {
+        Self::of(definition, query, false)
+    }
+
+    /// The same rows, in groups by the first field that `query` leaves open.
+    pub fn of_groups(definition: &IndexDefinition, query: &Query) -> Result<Self, Invalid> {
+        if query.equals.len() == definition.fields().len() {
+            let why = format!("`equals` leaves no field for `group` in {definition}");
+            return Err(Invalid::Malformed(why));
+        }
+        Self::of(definition, query, true)
+    }
+
+    fn of(definition: &IndexDefinition, query: &Query, is_grouped: bool) -> Result<Self, Invalid> {
         let has_bound = query.from.is_some() || query.to.is_some();
         let (fields, fixed) = (definition.fields().len(), query.equals.len());
         if fixed > fields {
@@ -47,12 +67,31 @@ impl Selection {
         let all = starting_with(&shared);
         let range =
             query.from.as_ref().map_or(all.start, bound)..query.to.as_ref().map_or(all.end, bound);
-        let mut selection = Self { definition: definition.clone(), range, prefix };
+        let place = |name: &Text| {
+            definition.fields().iter().position(|field| field == name).ok_or_else(|| {
+                Invalid::Malformed(format!("`sum` has `{name}`, but the index is {definition}"))
+            })
+        };
+        let mut selection = Self {
+            definition: definition.clone(),
+            range,
+            prefix,
+            direction: if query.reverse { Direction::Descending } else { Direction::Ascending },
+            summed: query.sum.iter().flatten().map(place).collect::<Result<_, _>>()?,
+            grouped_after: is_grouped.then_some(shared.len()),
+        };
         if let Some(cursor) = query.after.as_deref().filter(|it| !it.is_empty()) {
             let last = selection.decode_cursor(cursor).filter(|last| last.starts_with(&shared));
-            let advice = "`after` must be the `next` of an earlier page of this query, unchanged";
+            let advice = "`after` must be the `next` of an earlier page of this query, unchanged, \
+                          with the same `reverse` and `group`";
             let last = last.ok_or_else(|| Invalid::Malformed(advice.into()))?;
-            selection.range.start = selection.range.start.max(successor(&last));
+            let direction = selection.direction;
+            let cut = if is_grouped {
+                selection.cut_after_group(&last)
+            } else {
+                direction.cut_after(&last)
+            };
+            selection.range = direction.split(&selection.range, cut).1;
         }
         Ok(selection)
     }
@@ -69,7 +108,10 @@ impl Selection {
     }
 
     fn checksum(&self, entry: &[u8]) -> [u8; 4] {
-        crc32fast::hash(&[self.definition.to_string().as_bytes(), entry].concat()).to_le_bytes()
+        let (direction, group) =
+            (self.direction.pick("", " reverse"), self.grouped_after.map(|_| " group"));
+        let kind = format!("{}{direction}{}", self.definition, group.unwrap_or_default());
+        crc32fast::hash(&[kind.as_bytes(), entry].concat()).to_le_bytes()
     }
 
     /// The row that `entry` stands for, unless the entry is malformed.
@@ -80,6 +122,29 @@ impl Selection {
 
     pub(crate) fn key_of<'a>(&self, entry: &'a [u8]) -> &'a [u8] {
         self.definition.split(entry).1
+    }
+
+    pub(crate) fn values_of<'a>(&self, entry: &'a [u8]) -> &'a [u8] {
+        self.definition.split(entry).0
+    }
+
+    pub(crate) fn summed_names(&self) -> impl Iterator<Item = &Text> {
+        self.summed.iter().map(|&place| &self.definition.fields()[place])
+    }
+
+    /// What the entries in the group of `entry` begin with. Without groups, all are in one.
+    pub(crate) fn group_of<'a>(&self, entry: &'a [u8]) -> &'a [u8] {
+        let end = |start| Some(start + memchr::memchr(0, entry.get(start..)?)? + 1);
+        &entry[..self.grouped_after.map_or(0, |start| end(start).unwrap_or(entry.len()))]
+    }
+
+    /// The value that the rows of `group` share, unless it is malformed.
+    pub(crate) fn value_of(&self, group: &[u8]) -> Option<Json> {
+        crate::decode::decode(group.get(self.grouped_after?..)?)
+    }
+
+    pub(crate) fn cut_after_group(&self, group: &[u8]) -> Vec<u8> {
+        self.direction.end_of(&starting_with(group)).to_vec()
     }
 
     /// The entry of the row `key` in the state `row`, if it has one that is selected.
@@ -95,13 +160,27 @@ impl Selection {
         !self.prefix.is_empty()
     }
 
-    /// If the row of `entry` lacks the prefix, a lower bound on the next entry whose row has it.
+    /// Whether a total needs nothing of the entries within the range but their weights.
+    pub(crate) fn needs_only_weights(&self) -> bool {
+        self.summed.is_empty() && !self.is_filtered()
+    }
+
+    /// Whether an entry within the range counts, if its row has `key`.
+    pub(crate) fn has_key(&self, key: &[u8]) -> bool {
+        !self.is_filtered() || key.starts_with(self.prefix.as_bytes())
+    }
+
+    /// If the row of `entry` lacks the prefix, a cut before the next entry whose row has it.
     pub(crate) fn skip_from(&self, entry: &[u8]) -> Option<Vec<u8>> {
         if !self.is_filtered() {
             return None;
         }
         let ((values, key), prefix) = (self.definition.split(entry), self.prefix.as_bytes());
-        let rest = if key < prefix { prefix } else { &[ABOVE_ALL] };
-        (!key.starts_with(prefix)).then(|| [values, rest].concat())
+        (!self.has_key(key)).then(|| match (self.direction, key < prefix) {
+            (Direction::Ascending, true) => [values, prefix].concat(),
+            (Direction::Ascending, false) => [values, &[ABOVE_ALL]].concat(),
+            (Direction::Descending, true) => values.to_vec(),
+            (Direction::Descending, false) => [values, prefix, &[ABOVE_ALL]].concat(),
+        })
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use object_store::memory::InMemory;
 use parking_lot::Mutex;
 use proptest::prelude::*;
-use tidemark_api::Query;
+use tidemark_api::{Group, Query, Totals};
 use tidemark_bucket::format::TideId;
 use tidemark_bucket::{Bucket, Env, Nonce, Prefix};
 use tidemark_crdt::{Json, Row, RowKey, RowValue};
@@ -75,41 +75,73 @@ impl Rig {
         Search { tree: &self.tree, files: &self.files, selection, on_waste }
     }
 
+    /// Checks the count, the rows, the sum and the groups of a range, in both directions.
     async fn check(&self, (from, to): (u32, u32), prefix: &str) {
         let matches =
             |(key, n): &(&String, &u32)| key.starts_with(prefix) && (from..to).contains(n);
         let mut expected: Vec<_> = self.rows.iter().filter(matches).collect();
         expected.sort_by_key(|&(key, n)| (n, key));
-        let expected: Vec<_> = expected.into_iter().map(|(key, _)| key.clone()).collect();
+        let forward = Query::new("t", "i").from(from).to(to).prefix(prefix);
+        for query in [forward.clone(), forward.reverse()] {
+            let (selection, count) = (self.selection(&query), expected.len() as u64);
+            assert_eq!(self.search(&selection).count(0).await, Ok(count));
+            let keys = Vec::from_iter(expected.iter().map(|&(key, _)| key.clone()));
+            assert_eq!(self.all_keys(query.clone()).await, keys);
 
-        let mut query = Query::new("t", "i").from(from).to(to).prefix(prefix);
-        assert_eq!(self.search(&self.selection(&query)).count(0).await, Ok(expected.len() as u64));
+            let summed = query.clone().sum("n");
+            let totals = self.search(&self.selection(&summed)).totals(BTreeMap::new()).await;
+            assert_eq!(totals.unwrap().unwrap(), totals_of(&expected, true));
+            for (query, has_sum) in [(query, false), (summed, true)] {
+                let groups = expected
+                    .chunk_by(|a, b| a.1 == b.1)
+                    .map(|rows| Group::new(Json::of(rows[0].1).unwrap(), totals_of(rows, has_sum)));
+                assert_eq!(self.all_groups(query).await, Vec::from_iter(groups));
+            }
+            expected.reverse();
+        }
+    }
+
+    async fn all_keys(&self, mut query: Query) -> Vec<String> {
         let mut found = Vec::new();
         loop {
             let selection = self.selection(&query);
             let page = self.first(&selection, 37).await.unwrap();
             found.extend(page.iter().map(|it| selection.row_of(it).unwrap().key().to_owned()));
-            let Some(last) = page.last() else { break };
+            let Some(last) = page.last() else { return found };
             query.after = Some(selection.cursor_after(last));
         }
-        assert_eq!(found, expected);
     }
 
-    async fn first(
-        &self,
-        selection: &Selection,
-        limit: usize,
-    ) -> Result<BTreeSet<Vec<u8>>, String> {
+    async fn all_groups(&self, mut query: Query) -> Vec<Group> {
+        let mut found = Vec::new();
+        loop {
+            let selection = Selection::of_groups(&self.definition, &query).unwrap();
+            let page = self.search(&selection).groups(BTreeMap::new(), 5).await.unwrap().unwrap();
+            assert!(page.groups.len() == 5 || page.next.is_none());
+            found.extend(page.groups);
+            let Some(next) = page.next else { return found };
+            query = query.after(&next);
+        }
+    }
+
+    async fn first(&self, selection: &Selection, limit: usize) -> Result<Vec<Vec<u8>>, String> {
         let mut page = crate::Overlay::new(selection, limit).added;
         self.search(selection).fill(&mut page, &BTreeSet::new()).await?;
-        Ok(page.entries)
+        Ok(page.in_order().into_iter().map(Vec::from).collect())
     }
+}
+
+fn totals_of(rows: &[(&String, &u32)], has_sum: bool) -> Totals {
+    let sum = Json::of(&rows.iter().map(|&(_, n)| n).sum::<u32>()).unwrap();
+    let sums = BTreeMap::from_iter(has_sum.then(|| ("n".to_owned(), sum)));
+    let skipped = sums.keys().map(|field| (field.clone(), 0)).collect();
+    Totals { count: rows.len() as u64, sums, skipped }
 }
 
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(64))]
     #[test]
-    fn pages_and_counts_equal_a_filtered_scan(
+    fn pages_counts_and_totals_equal_a_filtered_scan(
         file_size in 100..3000usize,
         rounds in prop::collection::vec(
             (

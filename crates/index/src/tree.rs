@@ -3,10 +3,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use crate::entries::{Entries, EntryRange, starting_with};
+use crate::direction::Direction;
+use crate::entries::{Entries, starting_with};
 use crate::files::{Files, Result};
 use crate::merge::Merge;
 use crate::run::Run;
+use crate::selection::Selection;
 
 /// Identifies a run within its tree.
 pub(crate) type RunId = u64;
@@ -59,9 +61,9 @@ impl Tree {
         self.runs.values().chain(&self.spilled)
     }
 
-    pub async fn read<'a>(&self, files: &'a Files, range: &EntryRange) -> Result<Merge<'a>> {
+    pub async fn read<'a>(&self, files: &'a Files, selection: &Selection) -> Result<Merge<'a>> {
         let runs: Vec<_> = self.all_runs().map(|run| &**run).collect();
-        Merge::open(files, &runs, &self.batches, range).await
+        Merge::open(files, &runs, &self.batches, &selection.range, selection.direction).await
     }
 }
 
@@ -76,7 +78,8 @@ pub(crate) async fn write_sum(
     runs: &[&Run],
     batches: &[Arc<Entries>],
 ) -> Result<Run> {
-    let mut merge = Merge::open(files, runs, batches, &starting_with(&[])).await?;
+    let mut merge =
+        Merge::open(files, runs, batches, &starting_with(&[]), Direction::Ascending).await?;
     let mut slices = Vec::new();
     while merge.peek().is_some() {
         slices.extend(merge.write_file().await?);

@@ -19,6 +19,9 @@ pub enum Error {
     /// The row is too large to be read whole.
     #[error("the row {0:?} is too large to be read whole; read it in pages")]
     RowTooLarge(RowKey),
+    /// A sum has more digits than an answer may have.
+    #[error("{0}")]
+    SumTooLarge(String),
     /// `if_exists` named a row that is not there.
     #[error("the row {0:?} does not exist; leave out `if_exists` to create it")]
     NoSuchRow(RowKey),
@@ -122,6 +125,7 @@ impl Error {
                 | Self::KeyExpired
                 | Self::TooLarge
                 | Self::RowTooLarge(_)
+                | Self::SumTooLarge(_)
         )
     }
 }
@@ -156,7 +160,7 @@ impl ApiError for Error {
     fn code(&self) -> Code {
         match self {
             Self::Invalid(_) => Code::Invalid,
-            Self::TooLarge | Self::RowTooLarge(_) => Code::TooLarge,
+            Self::TooLarge | Self::RowTooLarge(_) | Self::SumTooLarge(_) => Code::TooLarge,
             Self::NoSuchRow(_) => Code::NoSuchRow,
             Self::RowDeleted(_) => Code::RowDeleted,
             Self::ConditionFailed { .. } => Code::ConditionFailed,

@@ -84,6 +84,8 @@ pub struct Plan {
     pub expire: bool,
     /// The secondary indexes of each replica that has [`Hold::All`].
     pub indexes: Vec<IndexDefinition>,
+    /// Whether the clients of those also ask for sums, groups and rows in reverse.
+    pub dashboards: bool,
 }
 
 /// Default settings, two compactors and a replica in each region, of which London's holds only hot
@@ -113,6 +115,7 @@ impl Default for Plan {
             changes_remember: false,
             expire: false,
             indexes: Vec::new(),
+            dashboards: false,
         }
     }
 }

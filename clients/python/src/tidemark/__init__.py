@@ -37,6 +37,8 @@ from ._model import (
     Digest,
     Event,
     Fields,
+    Group,
+    Groups,
     KeyChange,
     Op,
     Page,
@@ -46,6 +48,7 @@ from ._model import (
     RowId,
     Saved,
     TooLarge,
+    Totals,
     Version,
 )
 from ._rows import AsyncRows, Rows
@@ -64,6 +67,8 @@ __all__ = [
     "Event",
     "ExactNumber",
     "Fields",
+    "Group",
+    "Groups",
     "KeyChange",
     "KeyExpired",
     "NoSuchRow",
@@ -80,6 +85,7 @@ __all__ = [
     "Saved",
     "TidemarkError",
     "TooLarge",
+    "Totals",
     "Version",
     "Watch",
     "WriteRefused",

@@ -13,7 +13,7 @@ from ._batches import Batches
 from ._calls import Call, KeyRange, Query
 from ._fleet import Background, Fleet, Plan, Reply
 from ._http import Request, TransportError, Trust, tls_context
-from ._model import Answer, Condition, Digest, Event, Fields, Op, Page, Pull, Row, RowId, Saved
+from ._model import Answer, Condition, Digest, Event, Fields, Groups, Op, Page, Pull, Row, RowId, Saved, Totals
 from ._process import PerProcess
 from ._rows import AsyncRows
 from ._session import Session
@@ -132,12 +132,13 @@ class AsyncClient:
         from_: object = None,
         to: object = None,
         prefix: str = "",
+        reverse: bool = False,
         after: str | None = None,
         limit: int = 100,
         pull: Pull = "recent",
     ) -> Answer[Page]:
         """As `Client.query_page`."""
-        query = Query(table, index, equals, from_, to, prefix)
+        query = Query(table, index, equals, from_, to, prefix, reverse)
         return await self._call(_calls.query_page(query, after, limit, pull))
 
     def query(
@@ -149,13 +150,14 @@ class AsyncClient:
         from_: object = None,
         to: object = None,
         prefix: str = "",
+        reverse: bool = False,
         after: str | None = None,
         page_size: int = 500,
         pull: Pull = "recent",
         on_too_large: Callable[[RowId], object] | None = None,
     ) -> AsyncRows:
         """As `Client.query`."""
-        query = Query(table, index, equals, from_, to, prefix)
+        query = Query(table, index, equals, from_, to, prefix, reverse)
         return AsyncRows(self._call, _calls.query(query, after, page_size, pull), on_too_large)
 
     async def count(
@@ -172,6 +174,41 @@ class AsyncClient:
         """How many rows `query` would find, at one version."""
         query = Query(table, index, equals, from_, to, prefix)
         return await self._call(_calls.count(query, pull))
+
+    async def sum(
+        self,
+        table: str,
+        index: str,
+        equals: Sequence[object] = (),
+        *,
+        fields: Sequence[str],
+        from_: object = None,
+        to: object = None,
+        prefix: str = "",
+        pull: Pull = "recent",
+    ) -> Answer[Totals]:
+        """As `Client.sum`."""
+        query = Query(table, index, equals, from_, to, prefix)
+        return await self._call(_calls.totals(query, fields, pull))
+
+    async def groups(
+        self,
+        table: str,
+        index: str,
+        equals: Sequence[object] = (),
+        *,
+        sum: Sequence[str] = (),
+        from_: object = None,
+        to: object = None,
+        prefix: str = "",
+        reverse: bool = False,
+        after: str | None = None,
+        limit: int = 100,
+        pull: Pull = "recent",
+    ) -> Answer[Groups]:
+        """As `Client.groups`."""
+        query = Query(table, index, equals, from_, to, prefix, reverse)
+        return await self._call(_calls.groups(query, sum, after, limit, pull))
 
     async def tables(self, *, pull: Pull = "recent") -> Answer[list[str]]:
         """The names of the tables that have any row, in order."""

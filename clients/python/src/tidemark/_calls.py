@@ -1,7 +1,7 @@
 """The HTTP API: each call's request, and how to read its answer."""
 
 import re
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from functools import partial
 from typing import Any, Generic, TypeVar
@@ -15,6 +15,8 @@ from ._model import (
     Condition,
     Digest,
     Fields,
+    Group,
+    Groups,
     KeyChange,
     Op,
     Page,
@@ -23,6 +25,7 @@ from ._model import (
     RowId,
     Saved,
     TooLarge,
+    Totals,
     Version,
 )
 from ._vectors import NO_VECTOR, complete
@@ -53,6 +56,8 @@ class Call(Generic[T]):
     is_stream: bool = False
     index: str | None = None
     """The secondary index that the replica must have."""
+    reads_many: bool = False
+    """Whether its time grows with the database."""
 
     is_batch: bool = False
     """Whether it takes only what a replica has at once. That one is behind is then no fault."""
@@ -68,7 +73,7 @@ class Call(Generic[T]):
     def is_quick(self) -> bool:
         """Whether a healthy replica answers it within about a second."""
         is_strong = self.params.get("pull") == "strong"
-        return not (self.is_stream or self.is_conditional or is_strong or self.path == "/v1/digest")
+        return not (self.is_stream or self.is_conditional or is_strong or self.reads_many)
 
     def target(self, timeout: float) -> str:
         """The path and the query, for an attempt that gives the replica `timeout` seconds."""
@@ -98,6 +103,7 @@ class Query:
     from_: object
     to: object
     prefix: str
+    reverse: bool = False
 
 
 @dataclass(slots=True)
@@ -191,13 +197,32 @@ def count(query: Query, pull: Pull) -> Call[Answer[int]]:
     return _query(query, {"count": True}, pull, lambda body: int(body["count"]))
 
 
+def totals(query: Query, fields: Sequence[str], pull: Pull) -> Call[Answer[Totals]]:
+    def decode(body: Any) -> Totals:
+        return Totals(body["count"], body["sums"], body["skipped"])
+
+    return replace(_query(query, {"sum": _field_names(fields)}, pull, decode), reads_many=True)
+
+
+def groups(
+    query: Query, fields: Sequence[str], after: str | None, limit: int, pull: Pull
+) -> Call[Answer[Groups]]:
+    def group(it: Any) -> Group:
+        return Group(it["value"], it["count"], it.get("sums", {}), it.get("skipped", {}))
+
+    summed = _field_names(fields) or None
+    more = {"group": True, "count": True, "sum": summed, "after": after, "limit": limit}
+    call = _query(query, more, pull, lambda it: Groups([*map(group, it["groups"])], it["next"]))
+    return replace(call, reads_many=True)
+
+
 def tables(pull: Pull) -> Call[Answer[list[str]]]:
     return Call("/v1/tables", _answer(lambda body: list(body["tables"])), {"pull": pull})
 
 
 def digest(pull: Pull) -> Call[Answer[Digest]]:
     decode = _answer(lambda body: Digest(body["digest"], body["rows"]))
-    return Call("/v1/digest", decode, {"pull": pull})
+    return Call("/v1/digest", decode, {"pull": pull}, reads_many=True)
 
 
 def status() -> Call[dict[str, Any]]:
@@ -249,13 +274,22 @@ def _names(rows: Iterable[RowId]) -> list[dict[str, str]]:
 
 
 def _query(
-    query: Query, more: dict[str, object], pull: Pull, value: Callable[[Any], T]
+    query: Query, more: Mapping[str, object], pull: Pull, value: Callable[[Any], T]
 ) -> Call[Answer[T]]:
     if isinstance(query.equals, str):
         raise TypeError("`equals` must be a list, with a value for each leading field")
-    body = {name.rstrip("_"): given for name, given in vars(query).items()} | more
+    body = {name.rstrip("_"): given for name, given in vars(query).items()} | dict(more)
+    if not query.reverse:
+        # A replica of the previous release does not know the name.
+        del body["reverse"]
     index = f"{query.table}.{query.index}"
     return Call("/v1/query", _answer(value), {"pull": pull}, body=_encode(body), index=index)
+
+
+def _field_names(fields: Sequence[str]) -> list[str]:
+    if isinstance(fields, str):
+        raise TypeError("the fields to add up must be a list of names")
+    return list(fields)
 
 
 def _for_later_pages(pull: Pull) -> Pull:

@@ -95,6 +95,8 @@ class Failure:
     """The replica's answer, if there was one."""
     may_be_repeat: bool = False
     """Whether a proxy may have sent the request before, with another outcome."""
+    lacks_index: bool = False
+    """Whether the replica at this URL will lack the call's index for as long as it runs."""
 
     def as_error(self, attempts: Attempts | None, replica: str) -> TidemarkError:
         if attempts is None:
@@ -213,6 +215,7 @@ class Fleet:
             order = [(first + step) % count for step in range(count)]
         rounds, made, is_in_doubt = 0, 0, False
         rest_ends: dict[int, float] = {}
+        without_index: set[int] = set()
         while True:
             if attempts and not attempts.may_be_stored and not self._keys.has_clock:
                 yield from self._find_clock(deadline)
@@ -261,7 +264,9 @@ class Fleet:
             )
             error = failure.as_error(attempts, self.origins[index].url)
             is_behind_batch = call.is_batch and failure.code == "behind_session"
-            if is_behind_batch or not (error.is_transient or is_misdated):
+            if failure.lacks_index:
+                without_index.add(index)
+            if is_behind_batch or len(without_index) == count or not (error.is_transient or is_misdated):
                 raise error
             yield from self._avoid_if_at_fault(index, failure, deadline)
 
@@ -456,4 +461,6 @@ def _failure(reply: Reply) -> Failure:
     retry_after = float(seconds) if seconds.isdigit() else 0.0
     refused = problem.get("outcome") == "refused"
     code = "row_deleted" if problem.get("deleted") else str(problem["code"])
-    return Failure(code, str(problem["detail"]), refused, retry_after, problem, not reply.is_direct)
+    lacks_index = problem.get("no_index") == reply.connection_id.decode()
+    detail = str(problem["detail"])
+    return Failure(code, detail, refused, retry_after, problem, not reply.is_direct, lacks_index)

@@ -91,7 +91,7 @@ class Response:
 
     def __init__(self, request: Request, connection_id: bytes) -> None:
         self.request = request
-        self._connection_id = connection_id
+        self.connection_id = connection_id
         self.status = 0
         """0 until all headers have arrived."""
         self.headers: dict[bytes, bytes] = {}
@@ -111,7 +111,7 @@ class Response:
     @property
     def is_direct(self) -> bool:
         """Whether it names this very connection, which shows that no proxy repeated the request."""
-        return self.headers.get(b"tidemark-connection") == self._connection_id
+        return self.headers.get(b"tidemark-connection") == self.connection_id
 
     @property
     def is_open_stream(self) -> bool:

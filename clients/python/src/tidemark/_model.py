@@ -202,6 +202,35 @@ class Page:
 
 
 @dataclass(frozen=True, slots=True)
+class Totals:
+    """How many rows there are, and the sums of some of their fields."""
+
+    count: int
+    sums: dict[str, int | float]
+    """Each is exact: an `ExactNumber` where a `float` would round it."""
+    skipped: dict[str, int]
+    """For each of those fields, the rows in which it is no number."""
+
+
+@dataclass(frozen=True, slots=True)
+class Group:
+    """The `Totals` of the rows that have `value` in a field."""
+
+    value: Any
+    count: int
+    sums: dict[str, int | float] = dataclasses.field(default_factory=dict)
+    skipped: dict[str, int] = dataclasses.field(default_factory=dict)
+
+
+@dataclass(frozen=True, slots=True)
+class Groups:
+    """One page of groups. `next` is the following page's `after`, if there is one."""
+
+    groups: list[Group]
+    next: str | None
+
+
+@dataclass(frozen=True, slots=True)
 class Fields:
     """One page of a row. `next` is the following page's `after`, if there is one."""
 

@@ -12,7 +12,7 @@ from ._admission import Admission
 from ._calls import Call, KeyRange, Query
 from ._fleet import Background, Fleet, Plan, Reply
 from ._http import Request, TransportError, Trust, tls_context
-from ._model import Answer, Condition, Digest, Event, Fields, Op, Page, Pull, Row, RowId, Saved
+from ._model import Answer, Condition, Digest, Event, Fields, Groups, Op, Page, Pull, Row, RowId, Saved, Totals
 from ._process import PerProcess, current_process
 from ._rows import Rows
 from ._session import Session
@@ -172,6 +172,7 @@ class Client:
         from_: object = None,
         to: object = None,
         prefix: str = "",
+        reverse: bool = False,
         after: str | None = None,
         limit: int = 100,
         pull: Pull = "recent",
@@ -181,7 +182,7 @@ class Client:
         `equals` fixes the index's leading fields. `from_` (inclusive) and `to` (exclusive) bound
         the next field, and `prefix` the keys. The client finds a replica that has the index.
         """
-        query = Query(table, index, equals, from_, to, prefix)
+        query = Query(table, index, equals, from_, to, prefix, reverse)
         return self._call(_calls.query_page(query, after, limit, pull))
 
     def query(
@@ -193,6 +194,7 @@ class Client:
         from_: object = None,
         to: object = None,
         prefix: str = "",
+        reverse: bool = False,
         after: str | None = None,
         page_size: int = 500,
         pull: Pull = "recent",
@@ -202,7 +204,7 @@ class Client:
 
         A row whose indexed values change between two pages may come twice, or not at all.
         """
-        query = Query(table, index, equals, from_, to, prefix)
+        query = Query(table, index, equals, from_, to, prefix, reverse)
         return Rows(self._call, _calls.query(query, after, page_size, pull), on_too_large)
 
     def count(
@@ -219,6 +221,44 @@ class Client:
         """How many rows `query` would find, at one version."""
         query = Query(table, index, equals, from_, to, prefix)
         return self._call(_calls.count(query, pull))
+
+    def sum(
+        self,
+        table: str,
+        index: str,
+        equals: Sequence[object] = (),
+        *,
+        fields: Sequence[str],
+        from_: object = None,
+        to: object = None,
+        prefix: str = "",
+        pull: Pull = "recent",
+    ) -> Answer[Totals]:
+        """How many rows `query` would find, and the exact sums of these `fields` of the index."""
+        query = Query(table, index, equals, from_, to, prefix)
+        return self._call(_calls.totals(query, fields, pull))
+
+    def groups(
+        self,
+        table: str,
+        index: str,
+        equals: Sequence[object] = (),
+        *,
+        sum: Sequence[str] = (),
+        from_: object = None,
+        to: object = None,
+        prefix: str = "",
+        reverse: bool = False,
+        after: str | None = None,
+        limit: int = 100,
+        pull: Pull = "recent",
+    ) -> Answer[Groups]:
+        """Up to `limit` groups, one for each value of the first field that `equals` leaves open.
+
+        Each has its number of rows, and the exact sums of the index's fields `sum`.
+        """
+        query = Query(table, index, equals, from_, to, prefix, reverse)
+        return self._call(_calls.groups(query, sum, after, limit, pull))
 
     def tables(self, *, pull: Pull = "recent") -> Answer[list[str]]:
         """The names of the tables that have any row, in order."""

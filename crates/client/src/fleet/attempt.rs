@@ -43,6 +43,8 @@ pub(crate) struct Failure {
     pub is_final: bool,
     /// Whether the call must go on even if the client fails fast.
     pub needs_retry: bool,
+    /// Whether the replica at this URL will lack the call's index for as long as it runs.
+    pub lacks_index: bool,
     pub hints: Hints,
     /// The session's next token, if the failure says something about the data.
     pub session: Option<Box<str>>,
@@ -166,14 +168,28 @@ impl Attempt<'_> {
             shedding: bool,
             #[serde(default)]
             deleted: bool,
+            no_index: Option<String>,
             #[serde(flatten)]
             hints: Hints,
         }
         let (status, retry_after) = (response.status(), retry_after(&response));
-        let is_direct = is_direct(&response);
+        let connection = own_connection(&response);
+        let named = response.headers().get(CONNECTION_HEADER);
+        // An answer that names this very connection shows that the request was sent only once.
+        let is_direct = named.zip(connection.as_ref()).is_some_and(|(named, own)| named == own);
         // Only a replica's own answer makes a write refused. A proxy's 502 proves nothing.
-        let Ok(Problem { code, detail, outcome, session, index, tide, shedding, deleted, hints }) =
-            response.json().await
+        let Ok(Problem {
+            code,
+            detail,
+            outcome,
+            session,
+            index,
+            tide,
+            shedding,
+            deleted,
+            no_index,
+            hints,
+        }) = response.json().await
         else {
             return self.bare_status(status);
         };
@@ -186,7 +202,17 @@ impl Attempt<'_> {
         // Every replica rejects such a request, before it looks at the key and adds its clock.
         let is_malformed = matches!(code, Code::Invalid | Code::TooLarge) && hints.clock.is_none();
         let (may_be_repeat, unsent) = (!is_direct && !is_malformed, Failure::unsent(error));
-        Failure { refused, may_be_repeat, hints, session, retry_after, shedding, ..unsent }
+        let lacks_index = no_index.is_some() && no_index == connection;
+        Failure {
+            refused,
+            may_be_repeat,
+            lacks_index,
+            hints,
+            session,
+            retry_after,
+            shedding,
+            ..unsent
+        }
     }
 
     /// The failure for an error that a proxy or the HTTP/2 layer has answered with.
@@ -218,6 +244,7 @@ impl Failure {
             may_be_repeat: false,
             is_final,
             needs_retry: false,
+            lacks_index: false,
             hints,
             session: None,
             retry_after: Duration::ZERO,
@@ -236,11 +263,10 @@ impl Failure {
     }
 }
 
-/// Whether the answer names this very connection, which shows that the request was sent only once.
-fn is_direct(response: &Response) -> bool {
-    let named = response.headers().get(CONNECTION_HEADER);
-    let ends = response.extensions().get::<HttpInfo>();
-    named.zip(ends).is_some_and(|(id, it)| *id == connection_id(it.local_addr(), it.remote_addr()))
+/// The [`connection_id`] of the connection on which `response` came.
+fn own_connection(response: &Response) -> Option<String> {
+    let ends = response.extensions().get::<HttpInfo>()?;
+    Some(connection_id(ends.local_addr(), ends.remote_addr()))
 }
 
 fn retry_after(response: &Response) -> Duration {

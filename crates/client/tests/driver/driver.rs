@@ -49,6 +49,8 @@ struct Call {
     equals: Vec<Json>,
     from_: Option<Json>,
     to: Option<Json>,
+    #[serde(alias = "fields")]
+    sum: Vec<String>,
     bookmark: Option<String>,
     shard: Option<(u32, u32)>,
     rows: Option<bool>,
@@ -146,6 +148,8 @@ impl Call {
             "query_page" => answer(db.query_page(&self.query(), pull).await?, |page| page),
             "query" => self.all_rows(db.query(self.query(), pull)).await?,
             "count" => answer(db.count(&self.query(), pull).await?, |count| count),
+            "sum" => answer(db.sum(&self.query(), pull).await?, |totals| totals),
+            "groups" => answer(db.groups(&self.query(), pull).await?, |groups| groups),
             "tables" => answer(db.tables(pull).await?, |tables| tables),
             "digest" => {
                 answer(db.digest(pull).await?, |it| json!({"digest": it.digest, "rows": it.rows}))
@@ -206,7 +210,8 @@ impl Call {
             (self.equals.clone(), self.from_.clone(), self.to.clone());
         (query.prefix, query.limit) = (self.prefix.as_str().into(), self.limit);
         query.after = self.after.as_deref().map(Into::into);
-        query
+        query.reverse = self.reverse;
+        self.sum.iter().fold(query, |query, field| query.sum(field))
     }
 
     async fn watch(&self, db: &Client) -> Result<Watch, Error> {

@@ -1,12 +1,12 @@
-//! Queries: finding and counting rows by a secondary index.
+//! Queries: finding, counting and adding up rows by a secondary index.
 //!
 //! The index, the layers and the own writes are taken under one hold of the lock. The index lacks
 //! the own writes, so each query adds their changes for itself (rule I3 in `docs/protocol.md`).
 
-use tidemark_api::Query;
+use tidemark_api::{Groups, Query, Totals};
 use tidemark_bucket::sst::KeyRange;
-use tidemark_crdt::RowKey;
-use tidemark_index::{IndexDefinition, Indexes, Overlay, PageEntries, Reader, Selection};
+use tidemark_crdt::{Invalid, RowKey};
+use tidemark_index::{IndexDefinition, Indexes, Overlay, Reader, Selection};
 use tokio::time::{Instant, timeout_at};
 
 use super::page::{Collector, Page};
@@ -35,7 +35,7 @@ impl Replica {
         query: &Query,
         options: &RequestOptions,
     ) -> Result<ReadResult<Page<R>>, Error> {
-        let call = Call::new(&self.shared, query, options)?;
+        let call = Call::new(&self.shared, query, Selection::new, options)?;
         let estimate = batch_estimate(query.page_size(), usize::MAX, Priority::Request);
         read_when_fresh(&self.shared, options, call.deadline, Some(estimate), || call.page()).await
     }
@@ -46,10 +46,50 @@ impl Replica {
         query: &Query,
         options: &RequestOptions,
     ) -> Result<ReadResult<u64>, Error> {
-        let call = Call::new(&self.shared, query, options)?;
+        let call = Call::new(&self.shared, query, Selection::new, options)?;
         let estimate = batch_estimate(ROWS_PER_LOOKUP, usize::MAX, Priority::Request);
         read_when_fresh(&self.shared, options, call.deadline, Some(estimate), || call.count()).await
     }
+
+    /// The same number, and the exact sums of the fields that `query` names with [`Query::sum`].
+    pub async fn sum(
+        &self,
+        query: &Query,
+        options: &RequestOptions,
+    ) -> Result<ReadResult<Totals>, Error> {
+        let call = Call::new(&self.shared, query, Selection::new, options)?;
+        let estimate = batch_estimate(ROWS_PER_LOOKUP, usize::MAX, Priority::Request);
+        read_when_fresh(&self.shared, options, call.deadline, Some(estimate), || call.sum()).await
+    }
+
+    /// One page of such totals, for each value of the first field that `query` leaves open.
+    pub async fn groups(
+        &self,
+        query: &Query,
+        options: &RequestOptions,
+    ) -> Result<ReadResult<Groups>, Error> {
+        let call = Call::new(&self.shared, query, Selection::of_groups, options)?;
+        let estimate = batch_estimate(ROWS_PER_LOOKUP, usize::MAX, Priority::Request);
+        read_when_fresh(&self.shared, options, call.deadline, Some(estimate), || call.groups())
+            .await
+    }
+
+    /// Whether the replica was started with this index, be it ready or not.
+    pub fn has_index(&self, table: &str, index: &str) -> bool {
+        find_index(&self.shared, table, index).is_ok()
+    }
+}
+
+/// The replica's indexes, and the definition of the one with this name.
+pub(crate) fn find_index<'a>(
+    shared: &'a Shared,
+    table: &str,
+    index: &str,
+) -> Result<(&'a Indexes, &'a IndexDefinition), Error> {
+    let found = shared.indexes.as_deref().and_then(|it| Some((it, it.definition(table, index)?)));
+    found.ok_or_else(|| {
+        Error::NoIndex(format!("this replica was not started with `--index {table}.{index}=…`"))
+    })
 }
 
 /// A valid query for an index that this replica has.
@@ -69,19 +109,20 @@ struct Call<'a> {
 type Pinned<'a> = (Reader<'a>, PinnedRows, ReadResult<()>);
 
 impl<'a> Call<'a> {
-    fn new(shared: &'a Shared, query: &Query, options: &'a RequestOptions) -> Result<Self, Error> {
+    fn new(
+        shared: &'a Shared,
+        query: &Query,
+        select: fn(&IndexDefinition, &Query) -> Result<Selection, Invalid>,
+        options: &'a RequestOptions,
+    ) -> Result<Self, Error> {
         query.check()?;
         let Query { table, index, prefix, .. } = query;
-        let indexes = shared.indexes.as_deref();
-        let found = indexes.and_then(|it| Some((it, it.definition(table, index)?)));
-        let (indexes, definition) = found.ok_or_else(|| {
-            Error::NoIndex(format!("this replica was not started with `--index {table}.{index}=…`"))
-        })?;
+        let (indexes, definition) = find_index(shared, table, index)?;
         Ok(Self {
             shared,
             indexes,
             definition,
-            selection: Selection::new(definition, query)?,
+            selection: select(definition, query)?,
             keys: KeyRange::with_prefix(RowKey::prefix(table, prefix)?.as_bytes()),
             limit: query.page_size(),
             options,
@@ -92,8 +133,10 @@ impl<'a> Call<'a> {
     /// Here and below, `None` means that the query must begin again at a newer version.
     async fn page<R: RowList>(&self) -> Result<Option<ReadResult<Page<R>>>, Error> {
         let Some((reader, rows, answer)) = self.pin()? else { return Ok(None) };
-        let Some(own) = self.overlay(&rows, self.limit).await? else { return Ok(None) };
-        let PageEntries { entries, has_more, .. } = self.in_time(reader.first(own)).await?;
+        let own = Overlay::new(&self.selection, self.limit);
+        let Some(own) = self.with_own_writes(own, &rows).await? else { return Ok(None) };
+        let page = self.in_time(reader.first(own)).await?;
+        let entries = page.in_order();
         let keys: Vec<_> = entries.iter().filter_map(|it| self.selection.row_of(it)).collect();
 
         let mut collector = Collector::<R>::new(self.limit, self.shared);
@@ -104,7 +147,7 @@ impl<'a> Call<'a> {
         if has_all && collector.len() < entries.len() {
             return Err(Error::NoIndex(reader.discard("it named a row that does not exist")));
         }
-        let has_more = has_more || collector.len() < entries.len();
+        let has_more = page.has_more || collector.len() < entries.len();
         let last = entries.iter().take(collector.len()).next_back().filter(|_| has_more);
         let next = last.map(|entry| self.selection.cursor_after(entry));
         Ok(Some(answer.map(|()| Page { next, ..collector.into_page() })))
@@ -112,9 +155,26 @@ impl<'a> Call<'a> {
 
     async fn count(&self) -> Result<Option<ReadResult<u64>>, Error> {
         let Some((reader, rows, answer)) = self.pin()? else { return Ok(None) };
-        let Some(own) = self.overlay(&rows, 0).await? else { return Ok(None) };
+        let own = Overlay::new(&self.selection, 0);
+        let Some(own) = self.with_own_writes(own, &rows).await? else { return Ok(None) };
         let count = self.in_time(reader.count(own)).await?;
         Ok(Some(answer.map(|()| count)))
+    }
+
+    async fn sum(&self) -> Result<Option<ReadResult<Totals>>, Error> {
+        let Some((reader, rows, answer)) = self.pin()? else { return Ok(None) };
+        let own = Overlay::for_totals(&self.selection);
+        let Some(own) = self.with_own_writes(own, &rows).await? else { return Ok(None) };
+        let totals = self.in_time(reader.totals(own)).await?.map_err(sum_too_large)?;
+        Ok(Some(answer.map(|()| totals)))
+    }
+
+    async fn groups(&self) -> Result<Option<ReadResult<Groups>>, Error> {
+        let Some((reader, rows, answer)) = self.pin()? else { return Ok(None) };
+        let own = Overlay::for_totals(&self.selection);
+        let Some(own) = self.with_own_writes(own, &rows).await? else { return Ok(None) };
+        let groups = self.in_time(reader.groups(own, self.limit)).await?.map_err(sum_too_large)?;
+        Ok(Some(answer.map(|()| groups)))
     }
 
     fn pin(&self) -> Result<Option<Pinned<'a>>, Error> {
@@ -124,24 +184,23 @@ impl<'a> Call<'a> {
         Ok(Some((reader.map_err(Error::NoIndex)?, PinnedRows::new(&state, &self.keys), answer)))
     }
 
-    async fn overlay<'b>(
+    async fn with_own_writes<'b>(
         &'b self,
+        changes: Overlay<'b>,
         rows: &'b PinnedRows,
-        limit: usize,
     ) -> Result<Option<Overlay<'b>>, Error> {
-        read_view(self.shared, &rows.view, self.deadline, self.own_changes(rows, limit)).await
+        read_view(self.shared, &rows.view, self.deadline, self.add_own_writes(changes, rows)).await
     }
 
-    /// What the own writes among `rows` change in a page of `limit` rows, and in the count.
-    async fn own_changes<'b>(
+    /// Adds what the own writes among `rows` change to `changes`.
+    async fn add_own_writes<'b>(
         &'b self,
+        mut changes: Overlay<'b>,
         rows: &'b PinnedRows,
-        limit: usize,
     ) -> tidemark_bucket::Result<Overlay<'b>> {
         let recent = self.indexes.recent_rows();
         let fields = self.indexes.fields_of(self.definition.table());
         let mut own = rows.own.iter().peekable();
-        let mut changes = Overlay::new(&self.selection, limit);
         while own.peek().is_some() {
             let with_layer = |(key, ops)| (key, OwnOp::layer(ops, rows.tide).projected(&fields));
             let mut layers: Vec<_> = own.by_ref().take(ROWS_PER_LOOKUP).map(with_layer).collect();
@@ -174,4 +233,8 @@ impl<'a> Call<'a> {
     ) -> Result<T, Error> {
         timeout_at(self.deadline, search).await.map_err(|_| Error::Timeout)?.map_err(Error::NoIndex)
     }
+}
+
+fn sum_too_large(why: Invalid) -> Error {
+    Error::SumTooLarge(why.to_string())
 }

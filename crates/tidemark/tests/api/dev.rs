@@ -112,6 +112,10 @@ async fn the_shell_queries_an_index_that_dev_was_given() {
         ("query t by_f --from -2 --to text --all --limit 2", "/key", r#""b" "d" "a""#),
         ("query t by_f -2", "/rows/0/key", r#""b""#),
         ("query t by_f text --count", "/count", "1"),
+        ("query t by_f --reverse --all --limit 3", "/key", r#""c" "a" "d" "b""#),
+        ("query t by_f --sum f", "/sums/f", "17"),
+        ("query t by_f --sum f --group --from 10", "/groups/1/skipped/f", "1"),
+        ("query t by_f --count --group --all --limit 3", "/value", r#"-2 9 10 "text""#),
         ("scan t --reverse --before d --all --limit 2", "/key", r#""c" "b" "a""#),
         ("tables", "/tables", r#"["t"]"#),
     ] {

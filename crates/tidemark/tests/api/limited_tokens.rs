@@ -165,7 +165,16 @@ async fn a_search_finds_counts_and_points_to_only_the_own_rows() {
         asked["index"] = "f".into();
         let mut count = asked.clone();
         count["count"] = true.into();
-        assert_eq!(query(&acme, count).await.ok()["count"], own.len(), "{asked}");
+        assert_eq!(query(&acme, count.clone()).await.ok()["count"], own.len(), "{asked}");
+        (count["sum"], count["reverse"]) = (json!(["f"]), true.into());
+        let sum = query(&acme, count.clone()).await.ok()["sums"]["f"].take();
+        assert_eq!(sum, usize::from(own.contains(&"acme/1")), "{asked}");
+        if asked["equals"].is_null() {
+            count["group"] = true.into();
+            let groups = query(&acme, count).await.ok()["groups"].take();
+            let counts = Vec::from_iter(groups.as_array().unwrap().iter().map(|it| &it["count"]));
+            assert_eq!(counts, vec![1; own.len()], "{asked}");
+        }
         let fitting_cursor = asked["equals"].is_null().then(|| foreign_cursor.clone());
         for start in fitting_cursor.into_iter().chain([Value::Null]) {
             let mut found = Vec::new();

@@ -110,6 +110,16 @@ async fn a_malformed_query_is_told_what_is_wrong() {
         (json!({"index": "f", "after": "0001"}), "after"),
         (json!({"index": "f", "equals": [2], "after": cursor}), "after"),
         (json!({"index": "gf", "after": cursor}), "after"),
+        (json!({"index": "f", "equals": [1], "after": cursor, "reverse": true}), "reverse"),
+        (json!({"index": "f", "after": cursor, "group": true, "count": true}), "group"),
+        (json!({"index": "f", "reverse": 1}), "boolean"),
+        (json!({"index": "f", "sum": "f"}), "sequence"),
+        (json!({"index": "f", "sum": []}), "at least one"),
+        (json!({"index": "f", "sum": ["g"]}), "t.f=f"),
+        (json!({"index": "f", "sum": ["f", "f"]}), "twice"),
+        (json!({"index": "f", "sum": vec!["f"; 17]}), "too many"),
+        (json!({"index": "f", "group": true}), "`count` or `sum`"),
+        (json!({"index": "f", "equals": [1], "group": true, "count": true}), "no field"),
     ] {
         let problem = query(&client, asked).await.problem(400, "invalid");
         assert!(problem["detail"].as_str().unwrap().contains(named), "{problem}");
@@ -118,6 +128,28 @@ async fn a_malformed_query_is_told_what_is_wrong() {
     client.get("/v1/query").await.problem(405, "method_not_allowed");
     query(&client, json!({"index": "other"})).await.problem(503, "unavailable");
     query(&Client::of(&cluster, SECOND), json!({"index": "f"})).await.problem(503, "unavailable");
+}
+
+#[tokio::test]
+async fn totals_include_own_writes_and_a_sum_may_have_100_digits() {
+    let (_cluster, client) = imported().await;
+    client.write(&[set("0000", 0.5), set("0001", "heavy"), set("new", 1e90)]).await.ok();
+    let totals = query(&client, json!({"index": "f", "to": 3, "sum": ["f"]})).await.ok();
+    assert_eq!((&totals["count"], &totals["sums"]), (&json!(2999), &json!({"f": 2999.5})));
+
+    let asked = json!({"index": "f", "count": true, "group": true, "reverse": true, "limit": 3});
+    let page = query(&client, asked).await.ok();
+    let group = |value: Value, count: u32| json!({"value": value, "count": count});
+    let groups = [group("heavy".into(), 1), group(1e90.into(), 1), group(2.into(), 1000)];
+    assert_eq!(page["groups"], json!(groups));
+    assert!(page["next"].is_string());
+
+    let all = json!({"index": "f", "sum": ["f"]});
+    assert_eq!(query(&client, all.clone()).await.ok()["skipped"], json!({"f": 1}));
+    client.write(&[set("fine", 1e-20)]).await.ok();
+    query(&client, all.clone()).await.problem(413, "too_large");
+    client.write(&[set("new", 1)]).await.ok();
+    query(&client, all).await.ok();
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 
 use serde_json::Value;
 use tidemark_crdt::{Json, RowKey, RowValue, Text};
-use tidemark_replica::{Page, Query, RangeScan};
+use tidemark_replica::{Group, Page, Query, RangeScan, Totals};
 
 use super::{Oracle, WriteSet};
 
@@ -22,6 +22,7 @@ impl Oracle {
             Some((values.collect::<Option<Vec<_>>>()?, row.key.clone()))
         };
         let equals: Vec<_> = query.equals.iter().map(Sorted::of).collect();
+        let later = if query.reverse { Ordering::Less } else { Ordering::Greater };
         let is_wanted = |row: &RowValue| {
             let Some((values, key)) = place(row) else { return false };
             row.table == query.table
@@ -29,11 +30,37 @@ impl Oracle {
                 && values.starts_with(&equals)
                 && query.from.as_ref().is_none_or(|from| values[equals.len()] >= Sorted::of(from))
                 && query.to.as_ref().is_none_or(|to| values[equals.len()] < Sorted::of(to))
-                && after.is_none_or(|after| place(row) > place(after))
+                && after.is_none_or(|after| place(row).partial_cmp(&place(after)) == Some(later))
         };
         let mut rows: Vec<_> = self.rows(writes).filter(is_wanted).collect();
         rows.sort_by(|a, b| place(a).partial_cmp(&place(b)).unwrap_or(Ordering::Equal));
+        if query.reverse {
+            rows.reverse();
+        }
         rows
+    }
+
+    /// The totals of all those rows.
+    pub fn totals(&self, (query, fields): (&Query, &[Text]), writes: &WriteSet) -> Totals {
+        totals_of(&self.matches((query, fields), None, writes), query)
+    }
+
+    /// The groups of those rows that come `after` the value of an earlier page.
+    pub fn groups(
+        &self,
+        (query, fields): (&Query, &[Text]),
+        after: Option<&Json>,
+        writes: &WriteSet,
+    ) -> Vec<Group> {
+        let value = |row: &RowValue| row.registers[&fields[query.equals.len()]].clone();
+        let rows = self.matches((query, fields), None, writes);
+        let groups = rows.chunk_by(|a, b| is_same_value(&value(a), &value(b)));
+        let groups = groups.map(|rows| Group::new(value(&rows[0]), totals_of(rows, query)));
+        let later = Some(if query.reverse { Ordering::Less } else { Ordering::Greater });
+        let is_later = |it: &Group| {
+            after.is_none_or(|after| Sorted::of(&it.value).partial_cmp(&Sorted::of(after)) == later)
+        };
+        groups.filter(is_later).collect()
     }
 
     pub fn range_page(&self, range: &RangeScan, writes: &WriteSet, max_size: usize) -> Page {
@@ -59,6 +86,27 @@ impl Oracle {
         tables.dedup();
         tables
     }
+}
+
+/// It adds floats, so the workload's numbers must be exact as such.
+fn totals_of(rows: &[RowValue], query: &Query) -> Totals {
+    let mut totals = Totals { count: rows.len() as u64, ..Totals::default() };
+    for field in query.sum.iter().flatten() {
+        let number = |row: &RowValue| row.registers[field].as_str().parse::<f64>().ok();
+        let sum = rows.iter().filter_map(number).fold(0.0, |sum, it| sum + it);
+        let sum = serde_json::from_str(&sum.to_string()).expect("it is a number");
+        totals.sums.insert(field.to_string(), sum);
+        totals.skipped.insert(
+            field.to_string(),
+            rows.iter().filter(|it| number(it).is_none()).count() as u64,
+        );
+    }
+    totals
+}
+
+/// Whether two values are equal, however each is written.
+pub(crate) fn is_same_value(a: &Json, b: &Json) -> bool {
+    Sorted::of(a) == Sorted::of(b)
 }
 
 /// The first `limit` of `rows`, or those up to the one that passes `max_size`, and whether there are

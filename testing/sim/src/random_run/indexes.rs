@@ -1,7 +1,7 @@
 //! Random runs with secondary indexes: clients that write values of every type, and query them.
 
-use tidemark_crdt::{Change, Json, Op, RowKey};
-use tidemark_replica::{Hold, IndexDefinition, Pull, Query, RangeScan, Scan};
+use tidemark_crdt::{Change, DEADLINE_FIELD, Json, Op, RowKey};
+use tidemark_replica::{Error, Hold, IndexDefinition, Pull, Query, RangeScan, Scan};
 use tokio::time::sleep;
 
 use crate::{Client, Node, Plan, SimRng, World};
@@ -61,8 +61,14 @@ impl User {
     async fn call(&mut self, world: &World, node: &Node) -> bool {
         let index = &self.rng.pick(&world.plan().indexes);
         let pull = self.rng.pick(&[Pull::Recent, Pull::None, Pull::None, Pull::None, Pull::Strong]);
-        let (query, range) = (self.any_query(index), self.any_range());
+        let (mut query, range) = (self.any_query(index), self.any_range());
         let ops = self.any_write();
+        if world.plan().dashboards {
+            query.reverse = self.rng.chance(0.6);
+            if self.rng.chance(0.4) {
+                return self.add_up(node, (index, query), pull).await.is_ok();
+            }
+        }
         match self.rng.below(12) {
             0..3 => self.client.write(node, ops).await.is_ok(),
             3..5 => self.client.count(node, (index, query), pull).await.is_ok(),
@@ -80,6 +86,30 @@ impl User {
                         last => return last.is_ok(),
                     }
                 }
+            }
+        }
+    }
+
+    /// Asks for a sum, or for every page of groups.
+    async fn add_up(
+        &mut self,
+        node: &Node,
+        (index, query): (&IndexDefinition, Query),
+        mut pull: Pull,
+    ) -> Result<(), Error> {
+        // The oracle adds floats, which are exact for the values above but not for a deadline.
+        let fields =
+            index.fields().iter().filter(|it| *it != DEADLINE_FIELD && self.rng.chance(0.6));
+        let query = fields.fold(query, |query, field| query.sum(field));
+        if query.equals.len() == index.fields().len() || self.rng.chance(0.4) {
+            return self.client.sum(node, (index, query), pull).await.map(drop);
+        }
+        let mut previous = None;
+        loop {
+            let page = self.client.groups(node, (index, query.clone()), previous.as_ref(), pull);
+            match page.await?.value {
+                page if page.next.is_some() => (previous, pull) = (Some(page), Pull::None),
+                _ => return Ok(()),
             }
         }
     }

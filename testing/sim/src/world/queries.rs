@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use tidemark_crdt::{RowValue, Text};
 use tidemark_replica::{
-    Error, IndexDefinition, IndexState, Page, Pull, Query, RangeScan, ReadResult, Replica,
+    Error, Group, Groups, IndexDefinition, IndexState, Page, Pull, Query, RangeScan, ReadResult,
+    Replica, Totals,
 };
 
 use super::{Client, Node, World};
-use crate::oracle::{Oracle, WriteSet, first_page};
+use crate::oracle::{Oracle, WriteSet, first_page, is_same_value};
 use crate::{Promise, Violation};
 
 /// A page of a query. The oracle does not know how cursors are made, so all count as equal.
@@ -23,6 +24,25 @@ pub struct QueryPage {
 impl PartialEq for QueryPage {
     fn eq(&self, other: &Self) -> bool {
         self.rows == other.rows && self.next.is_some() == other.next.is_some()
+    }
+}
+
+/// A page of groups. Equal values count as the same, and so do all cursors.
+#[derive(Clone, Debug)]
+pub struct GroupPage {
+    /// The page's groups.
+    pub groups: Vec<Group>,
+    /// The cursor, if another page follows.
+    pub next: Option<String>,
+}
+
+impl PartialEq for GroupPage {
+    fn eq(&self, other: &Self) -> bool {
+        let is_same = |(a, b): (&Group, &Group)| {
+            is_same_value(&a.value, &b.value) && *a == Group { value: a.value.clone(), ..b.clone() }
+        };
+        (self.groups.len(), self.next.is_some()) == (other.groups.len(), other.next.is_some())
+            && self.groups.iter().zip(&other.groups).all(is_same)
     }
 }
 
@@ -70,6 +90,53 @@ impl Client {
             replica.count(&query, &call).await
         };
         self.send_read(node, pull, read, expect).await
+    }
+
+    /// Adds up the rows of `query` in `index`.
+    pub async fn sum(
+        &mut self,
+        node: &Node,
+        (index, query): (&IndexDefinition, Query),
+        pull: Pull,
+    ) -> Result<ReadResult<Totals>, Error> {
+        let (wanted, fields) = (query.clone(), index.fields().to_vec());
+        let expect =
+            move |oracle: &Oracle, writes: &WriteSet| oracle.totals((&wanted, &fields), writes);
+        let read = move |replica: Replica, call| async move {
+            tracing::debug!("a {pull:?} sum of {query:?}");
+            replica.sum(&query, &call).await
+        };
+        let answer = self.send_read(node, pull, read, expect).await?;
+        self.oracle.lock().tally.summed_rows += answer.value.count;
+        Ok(answer)
+    }
+
+    /// Reads the first page of the groups of `query`, or the one that follows `previous`.
+    pub async fn groups(
+        &mut self,
+        node: &Node,
+        (index, mut query): (&IndexDefinition, Query),
+        previous: Option<&GroupPage>,
+        pull: Pull,
+    ) -> Result<ReadResult<GroupPage>, Error> {
+        query.after = previous.and_then(|page| page.next.as_deref()).map(Text::from);
+        let after = previous.and_then(|page| page.groups.last()).map(|last| last.value.clone());
+        let (wanted, fields) = (query.clone(), index.fields().to_vec());
+        let expect = move |oracle: &Oracle, writes: &WriteSet| {
+            let mut groups = oracle.groups((&wanted, &fields), after.as_ref(), writes);
+            let next = (groups.len() > wanted.page_size()).then(String::new);
+            groups.truncate(wanted.page_size());
+            GroupPage { groups, next }
+        };
+        let read = move |replica: Replica, call| async move {
+            tracing::debug!("{pull:?} groups of {query:?}");
+            let answer = replica.groups(&query, &call).await?;
+            Ok(answer.map(|Groups { groups, next }| GroupPage { groups, next }))
+        };
+        let answer = self.send_read(node, pull, read, expect).await?;
+        let rows: u64 = answer.value.groups.iter().map(|group| group.count).sum();
+        self.oracle.lock().tally.summed_rows += rows;
+        Ok(answer)
     }
 
     /// Reads a page of a range of a table.

@@ -66,6 +66,18 @@ fn queries_equal_filtered_scans_in_random_runs() {
 }
 
 #[test]
+fn dashboards_equal_filtered_scans_in_random_runs() {
+    let total = Mutex::new(Tally::default());
+    check_each(0..30, |seed| {
+        let report = Kind::Dashboards.run(seed, Level::INFO);
+        *total.lock() += report.tally;
+        report
+    });
+    let total @ Tally { summed_rows, .. } = total.into_inner();
+    assert!(summed_rows > 2_000, "{total:?}");
+}
+
+#[test]
 fn a_seed_with_indexes_replays_exactly() {
     check_each(0..4, |seed| {
         let [first, second] = [(); 2].map(|()| Kind::Indexes.run(seed, Level::DEBUG));

@@ -1,6 +1,7 @@
 //! `tidemark query` and `tables`
 
 use anyhow::{Result, ensure};
+use clap::error::ErrorKind;
 use serde_json::json;
 use tidemark_client::{Client, Json, Pull};
 
@@ -11,6 +12,7 @@ use super::write::json_or_string;
 use crate::output::note;
 
 #[derive(Debug, clap::Args)]
+#[command(group(clap::ArgGroup::new("totals").multiple(true)))]
 pub struct Query {
     /// The table
     table: String,
@@ -38,11 +40,11 @@ pub struct Query {
     #[arg(long, env = "TIDEMARK_AFTER", value_name = "CURSOR", allow_hyphen_values = true)]
     after: Option<String>,
 
-    /// Rows in a page, up to 1000
+    /// Rows or groups in a page, up to 1000
     #[arg(long, env = "TIDEMARK_LIMIT", default_value_t = 100)]
     limit: usize,
 
-    /// Read every page, and print one row on each line
+    /// Read every page, and print one row or group on each line
     // This saves a loop over `--after`; no gain was measured. Off because an index may have millions
     // of rows. Turn it on for a small result. journal/indexes.md has the cost of a page.
     #[arg(long, env = "TIDEMARK_ALL")]
@@ -51,8 +53,23 @@ pub struct Query {
     /// Print how many rows there are, and not the rows
     // A count reads no row, so its time does not grow with the result. Off because most callers want
     // the rows. Turn it on for totals. See journal/indexes.md.
-    #[arg(long, env = "TIDEMARK_COUNT", conflicts_with = "all")]
+    #[arg(long, env = "TIDEMARK_COUNT", group = "totals")]
     count: bool,
+
+    /// Print how many rows there are, and the exact sums of these fields of the index
+    #[arg(long, env = "TIDEMARK_SUM", value_name = "FIELD,...", value_delimiter = ',')]
+    #[arg(group = "totals")]
+    sum: Vec<String>,
+
+    /// Print --count or --sum for each value of the first field that has no VALUE
+    // Off because it changes the form of the answer. It saves one query for each value.
+    #[arg(long, env = "TIDEMARK_GROUP", requires = "totals")]
+    group: bool,
+
+    /// Begin with the last row or group
+    // Off because the index's own order is the usual one. Turn it on for the newest or the largest.
+    #[arg(long, env = "TIDEMARK_REVERSE")]
+    reverse: bool,
 
     /// How current the answer must be
     #[arg(long, env = "TIDEMARK_PULL", default_value = "recent")]
@@ -68,10 +85,22 @@ impl Query {
             .prefix(&self.prefix.unwrap_or_default())
             .limit(self.limit);
         (query.equals, query.from, query.to) = (self.equals, self.from, self.to);
+        let has_totals = self.count || !self.sum.is_empty();
+        if self.all && has_totals && !self.group {
+            let why = "--all cannot be used with --count or --sum, unless --group is given too\n";
+            clap::Error::raw(ErrorKind::ArgumentConflict, why).exit();
+        }
         let (mut client, mut pull) = (self.target.client()?, self.pull);
         check_for_text(&mut client, &query, pull).await?;
         query.after = self.after.map(Into::into);
-        if self.count {
+        query.reverse = self.reverse;
+        query = self.sum.iter().fold(query, |query, field| query.sum(field));
+        if self.group {
+            return print_groups(&mut client, query, pull, self.all).await;
+        } else if query.sum.is_some() {
+            let answer = client.sum(&query, pull).await.map_err(advise)?;
+            return print_answer(&answer.value, &answer, &client);
+        } else if self.count {
             let answer = client.count(&query, pull).await.map_err(advise)?;
             return print_answer(json!({"count": answer.value}), &answer, &client);
         }
@@ -86,6 +115,25 @@ impl Query {
             let Some(next) = page.next else { return Ok(()) };
             (query, pull) = (query.after(&next), pull.for_later_pages());
         }
+    }
+}
+
+/// Prints the first page of groups, or `all` groups with one on each line.
+async fn print_groups(
+    client: &mut Client,
+    mut query: tidemark_client::Query,
+    mut pull: Pull,
+    all: bool,
+) -> Result<()> {
+    loop {
+        let answer = client.groups(&query, pull).await.map_err(advise)?;
+        if !all {
+            return print_answer(&answer.value, &answer, client);
+        }
+        let page = warn_if_stale(answer);
+        page.groups.iter().try_for_each(print)?;
+        let Some(next) = page.next else { return Ok(()) };
+        (query, pull) = (query.after(&next), pull.for_later_pages());
     }
 }
 
