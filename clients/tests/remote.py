@@ -183,6 +183,12 @@ class RemoteClient:
         yield RemoteWatch(self._driver, handle)
         self._driver.call("close_watch", on=handle)
 
+    @contextmanager
+    def live_query(self, table: str, index: str, equals: Any = (), **options: Any) -> Iterator[Any]:
+        handle = self._call("live_query", table=table, index=index, equals=equals, **options)
+        yield RemoteLiveQuery(self._driver, handle)
+        self._driver.call("close_live", on=handle)
+
 
 class RemoteRows:
     def __init__(self, read: Answer[Any]) -> None:
@@ -194,6 +200,8 @@ class RemoteRows:
 
 
 class RemoteWatch:
+    NEXT = "next"
+
     def __init__(self, driver: Driver, handle: int) -> None:
         self._driver = driver
         self._handle = handle
@@ -206,10 +214,22 @@ class RemoteWatch:
         return self
 
     def __next__(self) -> Any:
-        [(kind, event)] = self._driver.call("next", on=self._handle).items()
+        [(kind, event)] = self._driver.call(self.NEXT, on=self._handle).items()
         decoders = {"row": _row, "version": _version}
         fields = {name: decoders.get(name, str)(value) for name, value in event.items()}
         return getattr(tidemark, kind)(**fields)
+
+
+class RemoteLiveQuery(RemoteWatch):
+    NEXT = "live_next"
+
+    @property
+    def rows(self) -> dict[str, Row]:
+        return {it["key"]: Row(**it) for it in self._driver.call("live_rows", on=self._handle)[0]}
+
+    @property
+    def too_large(self) -> set[str]:
+        return set(self._driver.call("live_rows", on=self._handle)[1])
 
 
 def _encode(value: Any) -> Any:

@@ -3,7 +3,7 @@
 import { Client, ConditionFailed, WriteUnknown } from "tidemark-client";
 import { LoadTable, element, holderOf, sleep } from "./table.js";
 
-/** @import { Row } from "tidemark-client" */
+/** @import { LiveQuery, Row } from "tidemark-client" */
 /** @import { Action } from "./table.js" */
 /** @typedef {{ key: string, holder: string | undefined }} Holding Who has a load, if anyone. */
 
@@ -17,7 +17,9 @@ const region = element("region", HTMLSelectElement);
 const depot = element("depot", HTMLSelectElement);
 const notice = element("notice", HTMLElement);
 const message = element("message", HTMLElement);
-const loads = new LoadTable(element("loads", HTMLElement), act);
+const loads = new LoadTable(element("loads", HTMLElement), act, (key) =>
+  tell(`${key} has just moved under your pointer, so nothing was done. Press again if you meant it.`),
+);
 
 let db = new Client(URLS);
 let following = new AbortController();
@@ -33,9 +35,9 @@ function tell(words, about) {
   [message.textContent, told] = [words, about];
 }
 
-/** Takes back a message that is no longer true. @param {string} key @param {Row | null} row */
-function checkMessage(key, row) {
-  if (told?.key === key && told.holder !== holderOf(row)) tell("");
+/** Takes back a message that is no longer true. @param {Holding} about @param {Row | null} row */
+function checkMessage(about, row) {
+  if (about.holder !== holderOf(row)) tell("");
 }
 
 /** @param {boolean} isCurrent @param {string} words */
@@ -63,38 +65,35 @@ function start() {
  * @param {AbortSignal} signal
  */
 async function follow(db, depot, signal) {
-  const reload = async () => {
-    /** @type {[Row[], string[]]} */
-    const [rows, tooLarge] = [[], []];
-    /** @param {Row["id"]} load */
-    const onTooLarge = (load) => void tooLarge.push(load.key);
-    const found = db.query(TABLE, INDEX, { equals: [depot], onTooLarge, signal });
-    for await (const row of found) rows.push(row);
-    signal.throwIfAborted();
-    loads.replace(rows);
-    if (told) checkMessage(told.key, rows.find((row) => row.key === told?.key) ?? null);
-    showNotice(true, tooLarge.length > 0 ? `Too large to show: ${tooLarge.join(", ")}.` : "");
-    return tooLarge;
-  };
   while (!signal.aborted) {
-    let changes;
+    let live;
     try {
-      // The watch starts before the query, so that no change falls between them.
-      changes = await db.watch(TABLE, { signal });
-      let tooLarge = await reload();
-      for await (const event of changes) {
+      live = await db.liveQuery(TABLE, INDEX, { equals: [depot], signal });
+      signal.throwIfAborted();
+      show(live);
+      for await (const event of live) {
         signal.throwIfAborted();
-        if (event.type === "change" && !tooLarge.includes(event.key)) {
-          loads.change(event.key, event.row?.registers.depot === depot ? event.row : null);
-          checkMessage(event.key, event.row);
-        } else tooLarge = await reload();
+        show(live, event.type === "reset" ? undefined : event.key);
       }
     } catch (error) {
-      changes?.close();
+      live?.close();
       if (!signal.aborted) showNotice(false, `The board is not current. ${error}`);
       await sleep(1000);
     }
   }
+}
+
+/**
+ * Draws the load that has `changed`, or else all.
+ * @param {LiveQuery} live
+ * @param {string} [changed]
+ */
+function show({ rows, tooLarge }, changed) {
+  if (changed === undefined) loads.replace([...rows.values()]);
+  else loads.change(changed, rows.get(changed) ?? null);
+  // The list may be behind the read that a message came from, so only the load's own change counts.
+  if (told && (changed ?? told.key) === told.key) checkMessage(told, rows.get(told.key) ?? null);
+  showNotice(true, tooLarge.size > 0 ? `Too large to show: ${[...tooLarge].join(", ")}.` : "");
 }
 
 /** @param {Action} action @param {Row} row */

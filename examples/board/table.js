@@ -40,21 +40,24 @@ class Line {
   element = document.createElement("tr");
   /** @type {number | undefined} */
   #top;
-  /** How many reasons there are to take no press: an action in progress, and recent moves. */
-  #holds = 0;
+  /** The reasons to take no press: an action in progress, and recent moves. */
+  #holds = { actions: 0, moves: 0 };
 
   /**
    * @param {Row} row
    * @param {string[]} labels
    * @param {(action: Action, row: Row) => Promise<void>} onPress
+   * @param {(key: string) => void} onPressAfterMove
    */
-  constructor(row, labels, onPress) {
+  constructor(row, labels, onPress, onPressAfterMove) {
     this.row = row;
     /** @param {Action} action */
     const button = (action) => {
       const made = Object.assign(document.createElement("button"), { textContent: action });
       made.addEventListener("click", () => {
-        if (this.#holds === 0) void this.#holdUntil(onPress(action, this.row));
+        if (this.#holds.actions > 0) return;
+        if (this.#holds.moves > 0) onPressAfterMove(this.row.key);
+        else void this.#holdUntil("actions", onPress(action, this.row));
       });
       return made;
     };
@@ -79,17 +82,18 @@ class Line {
   /** @param {boolean} isExpected Whether the reader has caused any move, or saw no line before. */
   notePlace(isExpected) {
     const top = this.element.offsetTop;
-    if (top !== this.#top && !isExpected) void this.#holdUntil(sleep(SETTLE_MS));
+    if (top !== this.#top && !isExpected) void this.#holdUntil("moves", sleep(SETTLE_MS));
     this.#top = top;
   }
 
-  /** @param {Promise<unknown>} done */
-  async #holdUntil(done) {
+  /** @param {"actions" | "moves"} reason @param {Promise<unknown>} done */
+  async #holdUntil(reason, done) {
     /** @param {number} change */
     const count = (change) => {
-      this.#holds += change;
+      this.#holds[reason] += change;
+      const isHeld = this.#holds.actions + this.#holds.moves > 0;
       // Unlike `disabled`, this keeps the focus.
-      for (const button of [this.claim, this.release]) button.ariaDisabled = `${this.#holds > 0}`;
+      for (const button of [this.claim, this.release]) button.ariaDisabled = `${isHeld}`;
     };
     count(1);
     await done.finally(() => count(-1));
@@ -104,10 +108,12 @@ export class LoadTable {
   /**
    * @param {HTMLElement} body
    * @param {(action: Action, row: Row) => Promise<void>} onPress
+   * @param {(key: string) => void} onPressAfterMove Is told of a press that was not acted on.
    */
-  constructor(body, onPress) {
+  constructor(body, onPress, onPressAfterMove) {
     this.body = body;
     this.onPress = onPress;
+    this.onPressAfterMove = onPressAfterMove;
     const headings = [...document.querySelectorAll("thead th:not(:last-child)")];
     this.labels = headings.map((heading) => heading.textContent ?? "");
     addEventListener("resize", () => this.#notePlaces(true));
@@ -145,7 +151,7 @@ export class LoadTable {
   #put(row) {
     let line = this.#lines.get(row.key);
     if (!line) {
-      line = new Line(row, this.labels, this.onPress);
+      line = new Line(row, this.labels, this.onPress, this.onPressAfterMove);
       const [next] = [...this.#lines.keys()].filter((key) => key > row.key).sort();
       this.body.insertBefore(line.element, this.#lines.get(next)?.element ?? null);
       this.#lines.set(row.key, line);

@@ -136,12 +136,21 @@ export function status({ signal }: options.CallOptions): Call<Record<string, Jso
   return { path: "/v1/status", params: {}, signal, decode, isSlow: false };
 }
 
-export function watch<S>(table: string, given: options.WatchOptions): Call<S> {
+/** A watch, which for a live query has only the rows that match, from the end of a tide. */
+export interface Watched extends options.WatchOptions {
+  readonly query?: options.Selection & { readonly index: string; readonly since: number };
+}
+
+export function watch<S>(table: string, given: Watched): Call<S> {
   const { prefix, rows, bookmark, signal } = given;
   const headers: Record<string, string> = { Accept: "text/event-stream" };
   if (bookmark !== undefined) headers["Last-Event-ID"] = bookmark;
   const [path, decode] = [tablePath(table, "watch"), (stream: unknown) => stream as S];
-  const params = { prefix, rows, shard: given.shard?.join("/") };
+  const { index, since, equals, from, to } = given.query ?? {};
+  const params: Params = { prefix, rows, shard: given.shard?.join("/"), index, since };
+  for (const [name, value] of Object.entries({ equals, from, to })) {
+    if (value !== undefined) params[name] = stringifyJson(value);
+  }
   return { path, params, headers, signal, decode, isSlow: true, isStream: true };
 }
 

@@ -4,6 +4,7 @@ import { Batches } from "./batches.js";
 import * as calls from "./calls.js";
 import { Fleet } from "./fleet.js";
 import type { Json } from "./json.js";
+import { LiveQuery } from "./live-query.js";
 import type { Answer, Digest, Fields, Groups, Op, Page, Row, RowId, Saved, Totals } from "./model.js";
 import type * as options from "./options.js";
 import { allRows, type Rows } from "./rows.js";
@@ -165,6 +166,15 @@ export class Client {
   /** Changes to a table's rows, from when this resolves or from a bookmark. Close it when done. */
   async watch(table: string, options: options.WatchOptions = {}): Promise<Watch> {
     return Watch.open(this.#fleet, this.#session, table, options);
+  }
+
+  /** Reads every row that `query` would find, and then follows them. Close it when done. */
+  async liveQuery(
+    table: string,
+    index: string,
+    options: options.Selection = {},
+  ): Promise<LiveQuery> {
+    return LiveQuery.open(this.#fleet, this.#session, [table, index], options);
   }
 
   /** Closes the connections, unless this is a `session` that only borrows them. */

@@ -23,6 +23,7 @@ export {
   WriteUnknown,
 } from "./errors.js";
 export * from "./json.js";
+export type { LiveQuery } from "./live-query.js";
 export * from "./model.js";
 export type * from "./options.js";
 export type { Rows } from "./rows.js";

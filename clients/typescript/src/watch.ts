@@ -48,7 +48,7 @@ export class Watch implements AsyncIterableIterator<WatchEvent> {
     private readonly fleet: Fleet,
     private readonly session: Session,
     private readonly table: string,
-    private readonly options: WatchOptions,
+    private readonly options: calls.Watched,
   ) {
     this.#bookmark = options.bookmark;
     if (this.#bookmark !== undefined) checkToken("bookmark", this.#bookmark);
@@ -57,7 +57,7 @@ export class Watch implements AsyncIterableIterator<WatchEvent> {
   }
 
   /** Use `Client.watch`. */
-  static async open(fleet: Fleet, session: Session, table: string, options: WatchOptions) {
+  static async open(fleet: Fleet, session: Session, table: string, options: calls.Watched) {
     const watch = new Watch(fleet, session, table, options);
     const startBy = performance.now() + fleet.retryForMs;
     try {
@@ -158,7 +158,9 @@ export class Watch implements AsyncIterableIterator<WatchEvent> {
    */
   #nextEvent(tokenAtCall: string | undefined): WatchEvent | undefined {
     for (let first; (first = this.#messages[0]);) {
-      if (outdated(first, first.wasReadAgain ? tokenAtCall : this.session.token)) break;
+      const token = first.wasReadAgain ? tokenAtCall : this.session.token;
+      // A read does not say whether a row matches, so a live query's rows are never read again.
+      if (!this.options.query && outdated(first, token)) break;
       this.#takeMessage();
       if (first.event) {
         this.#eventsSinceRead += 1;

@@ -82,12 +82,19 @@ const calls = {
   watch: async (db, given) => keep(await db.watch(given.table, given)),
   bookmark: (watch) => watch.bookmark,
   close_watch: (watch) => watch.close(),
-  async next(watch) {
-    const { type, version, ...event } = (await watch.next()).value;
-    const kind = { change: "Change", key: "KeyChange", tooLarge: "TooLarge", reset: "Reset" }[type];
-    return { [kind]: { ...event, version: version && versionOf(version) } };
-  },
+  next,
+  live_query: async (db, given) =>
+    keep(await db.liveQuery(given.table, given.index, options(given))),
+  live_rows: (live) => [[...live.rows.values()], [...live.tooLarge]],
+  live_next: next,
+  close_live: (live) => live.close(),
 };
+
+async function next(watch) {
+  const { type, version, ...event } = (await watch.next()).value;
+  const kind = { change: "Change", key: "KeyChange", tooLarge: "TooLarge", reset: "Reset" }[type];
+  return { [kind]: { ...event, version: version && versionOf(version) } };
+}
 
 async function outcome(work) {
   try {

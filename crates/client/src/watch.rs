@@ -15,7 +15,7 @@ use crate::events::{Decoder, Message};
 use crate::fleet::{Access, Attempt, ExpectedLatency, Fleet, check_token};
 use crate::outdated::{Pending, Reader};
 use crate::session::Session;
-use crate::{Client, Error, Row, Version};
+use crate::{Client, Error, Query, Row, Version};
 
 /// A replica sends a heartbeat every five seconds. A replica that has missed two is paused or dead.
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(12);
@@ -99,6 +99,8 @@ pub struct Watch {
 pub(crate) enum Content {
     Rows,
     Keys,
+    /// The rows that match a query. They are never read again, since a read does not say that.
+    Matches,
 }
 
 /// All that can be chosen about a watch.
@@ -119,7 +121,9 @@ impl Client {
     pub async fn watch_with(&self, table: &str, options: WatchOptions) -> Result<Watch, Error> {
         let WatchOptions { prefix, bookmark, keys_only, shard } = options;
         let content = if keys_only { Content::Keys } else { Content::Rows };
-        Watch::open_shard(self, table, &prefix, content, bookmark.as_deref(), shard).await
+        let shard = shard.map(|(index, count)| ("shard", format!("{index}/{count}")));
+        let params = [("prefix", prefix)].into_iter().chain(shard).collect();
+        Watch::open_with(self, table, params, content, bookmark.as_deref()).await
     }
 }
 
@@ -129,9 +133,8 @@ struct Subscription {
     fleet: Arc<Fleet>,
     session: Arc<Session>,
     path: String,
-    prefix: String,
+    params: Vec<(&'static str, String)>,
     content: Content,
-    shard: Option<(u32, u32)>,
 }
 
 #[derive(Debug)]
@@ -161,30 +164,37 @@ impl Watch {
         content: Content,
         bookmark: Option<&str>,
     ) -> Result<Self, Error> {
-        Self::open_shard(client, table, prefix, content, bookmark, None).await
+        Self::open_with(client, table, vec![("prefix", prefix.into())], content, bookmark).await
     }
 
-    async fn open_shard(
+    /// Watches the rows that `query` selects, from the end of the tide `since`.
+    pub(crate) async fn of_query(
+        client: &Client,
+        query: &Query,
+        since: u64,
+    ) -> Result<Self, Error> {
+        let Query { table, index, equals, from, to, prefix, .. } = query;
+        let equals = serde_json::to_string(equals).expect("the values are JSON");
+        let mut params = vec![("index", index.to_string()), ("equals", equals)];
+        params.extend([("prefix", prefix.to_string()), ("since", since.to_string())]);
+        let bounds = [("from", from), ("to", to)].into_iter();
+        params.extend(bounds.filter_map(|(name, it)| Some((name, it.as_ref()?.as_str().into()))));
+        Self::open_with(client, table, params, Content::Matches, None).await
+    }
+
+    async fn open_with(
         client: &Client,
         table: &str,
-        prefix: &str,
+        params: Vec<(&'static str, String)>,
         content: Content,
         bookmark: Option<&str>,
-        shard: Option<(u32, u32)>,
     ) -> Result<Self, Error> {
         let (fleet, session) = (client.fleet.clone(), client.session.clone());
         let path = table_path(table, "watch")?;
         check_token(session.token().as_deref()).and(check_token(bookmark))?;
         let mut watch = Self {
             next_replica: fleet.current(),
-            subscription: Arc::new(Subscription {
-                fleet,
-                session,
-                path,
-                prefix: prefix.into(),
-                content,
-                shard,
-            }),
+            subscription: Arc::new(Subscription { fleet, session, path, params, content }),
             // HTTP would drop the spaces, and the stream would then seem to begin elsewhere.
             bookmark: bookmark.map(|it| it.trim().into()),
             connection: None,
@@ -226,7 +236,9 @@ impl Watch {
                 true => token_at_call.clone(),
                 false => self.subscription.session.token(),
             };
-            if first.outdated_row(token.as_deref()).is_some() {
+            if self.subscription.content == Content::Rows
+                && first.outdated_row(token.as_deref()).is_some()
+            {
                 self.start_reading_again().await;
             } else if let Some(Pending { id, event, .. }) = self.pending.pop_front() {
                 self.move_to(id);
@@ -315,12 +327,9 @@ impl Subscription {
         let attempt = |attempt| {
             let sent = self.session.token();
             let request = Attempt::stream(attempt, &self.path, sent.as_deref());
-            let mut request = request.query(&[("prefix", &self.prefix)]);
+            let mut request = request.query(&self.params);
             if self.content == Content::Keys {
                 request = request.query(&[("rows", "false")]);
-            }
-            if let Some((index, count)) = self.shard {
-                request = request.query(&[("shard", format!("{index}/{count}"))]);
             }
             if let Some(bookmark) = bookmark {
                 request = request.header("Last-Event-ID", bookmark);

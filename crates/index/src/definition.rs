@@ -41,13 +41,21 @@ impl IndexDefinition {
 
     /// Adds the entry of the row `key` in the state `row` to `out`, if it has one.
     pub fn add_entry(&self, key: &[u8], row: &Row, weight: i32, out: &mut Entries) {
-        out.push_with(weight, |entry| {
-            for field in &self.fields {
-                push_value(row.register(field)?, entry);
-            }
-            entry.extend_from_slice(key);
-            Some(())
-        });
+        out.push_with(weight, |entry| self.write_entry(key, |field| row.register(field), entry));
+    }
+
+    /// Appends the entry of the row `key` to `entry`, unless `register` lacks one of the fields.
+    pub(crate) fn write_entry<'a>(
+        &self,
+        key: &[u8],
+        register: impl Fn(&Text) -> Option<&'a Json>,
+        entry: &mut Vec<u8>,
+    ) -> Option<()> {
+        for field in &self.fields {
+            push_value(register(field)?, entry);
+        }
+        entry.extend_from_slice(key);
+        Some(())
     }
 
     /// Adds to `out` what changes when the row `key` goes from the state `old` to `new`.

@@ -111,6 +111,11 @@ impl Entries {
         self.bytes.len() + size_of_val(&self.items[..])
     }
 
+    /// The entries, without their weights.
+    pub fn iter(&self) -> impl Iterator<Item = &[u8]> {
+        self.items.iter().map(|item| item.of(&self.bytes))
+    }
+
     pub(crate) fn len(&self) -> usize {
         self.items.len()
     }

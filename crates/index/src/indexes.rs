@@ -17,6 +17,7 @@ use tokio::time::Instant;
 use crate::changes::Changes;
 use crate::definition::IndexDefinition;
 use crate::entries::Entries;
+use crate::entry_log::EntryLogs;
 use crate::files::{Files, Result};
 use crate::overlay::{Overlay, PageEntries};
 use crate::page_cache::PageCache;
@@ -31,6 +32,8 @@ use crate::tree::{Tree, write_run};
 const MIN_UNSAVED_MEMORY: usize = 32 << 20;
 /// A tide's changes to an index are not spilled while they take less than this.
 const MIN_BATCH_MEMORY: usize = 1 << 20;
+/// The log of an index that has live queries may take at least this much.
+const MIN_LOG_MEMORY: usize = 4 << 20;
 
 /// The resources of a replica's indexes.
 #[derive(Clone, Copy, Debug)]
@@ -38,7 +41,7 @@ pub struct Options {
     /// The database whose rows are indexed.
     pub database: Nonce,
     /// Bytes of memory: half for [`RecentRows`], a quarter for the changes that are not in runs
-    /// yet, and a quarter for a build's sort buffers.
+    /// yet, and a quarter for a build's sort buffers. An index with live queries takes another quarter.
     pub memory: usize,
     /// A file is finished when it has this many bytes.
     pub file_size: usize,
@@ -72,6 +75,7 @@ pub struct Indexes {
     pub(crate) state: Mutex<State>,
     changed: Notify,
     recent_rows: RecentRows,
+    entry_logs: EntryLogs,
     turn: tokio::sync::Mutex<()>,
     /// The tide of the last checkpoint. It is locked while the next is made.
     pub(crate) saved_tide: tokio::sync::Mutex<TideNo>,
@@ -109,6 +113,7 @@ impl Indexes {
             state: Mutex::new(State { tide: None, slots }),
             changed: Notify::new(),
             recent_rows: RecentRows::new(options.memory / 2),
+            entry_logs: EntryLogs::new((options.memory / 4).max(MIN_LOG_MEMORY)),
             turn: Default::default(),
             saved_tide: Default::default(),
         }
@@ -131,6 +136,11 @@ impl Indexes {
     /// The cache of those registers.
     pub fn recent_rows(&self) -> &RecentRows {
         &self.recent_rows
+    }
+
+    /// What the indexes keep for their live queries.
+    pub fn entry_logs(&self) -> &EntryLogs {
+        &self.entry_logs
     }
 
     /// The fast path for reading the indexes' files.

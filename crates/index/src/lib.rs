@@ -14,7 +14,7 @@
 //!
 //! | Modules | Job |
 //! |---|---|
-//! | `order`, `decode`, `decimal`, `entries`, `direction`, `definition`, `selection`, `tally`, `overlay`, `recent_rows` | From rows to entries, from a query to a range of them, and from those to totals |
+//! | `order`, `decode`, `decimal`, `entries`, `direction`, `definition`, `selection`, `tally`, `overlay`, `recent_rows`, `entry_log` | From rows to entries, from a query to a range of them, and from those to totals |
 //! | `page_cache`, `files`, `run`, `cursor`, `merge`, `tree`, `compaction`, `search` | One index on the disk |
 //! | `slot`, `checkpoint`, `indexes`, `changes`, `upkeep` | The life of a replica's indexes: building, saving and discarding |
 
@@ -27,6 +27,7 @@ mod decode;
 mod definition;
 mod direction;
 mod entries;
+mod entry_log;
 mod files;
 mod indexes;
 mod merge;
@@ -47,6 +48,7 @@ mod upkeep;
 pub use self::changes::Changes;
 pub use self::definition::IndexDefinition;
 pub use self::entries::Entries;
+pub use self::entry_log::{EntryLog, EntryLogs};
 pub use self::indexes::{Indexes, Options, Reader, RowsState, Target};
 pub use self::order::{are_equal, compare, encode_number};
 pub use self::overlay::{Overlay, PageEntries};

@@ -4,10 +4,12 @@
 //! any replica with the same index can continue from it. For a page of groups it is what all entries
 //! of the last group begin with. The checksum tells these apart, and the two directions too.
 
+use std::ops::Range;
+
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use tidemark_api::Query;
-use tidemark_crdt::{Invalid, Json, Row, RowKey, Text};
+use tidemark_crdt::{Invalid, Json, Row, RowKey, RowValue, Text};
 
 use crate::definition::{IndexDefinition, push_value};
 use crate::direction::Direction;
@@ -149,10 +151,40 @@ impl Selection {
 
     /// The entry of the row `key` in the state `row`, if it has one that is selected.
     pub(crate) fn entry_of(&self, key: &[u8], row: &Row) -> Option<Vec<u8>> {
-        let mut entries = Entries::default();
-        self.definition.add_entry(key, row, 1, &mut entries);
-        let entry = (!entries.is_empty()).then(|| entries.entry(0).to_vec())?;
-        (self.range.contains(&entry) && self.skip_from(&entry).is_none()).then_some(entry)
+        self.entry_with(key, |field| row.register(field))
+    }
+
+    fn entry_with<'a>(
+        &self,
+        key: &[u8],
+        register: impl Fn(&Text) -> Option<&'a Json>,
+    ) -> Option<Vec<u8>> {
+        let mut entry = Vec::new();
+        self.definition.write_entry(key, register, &mut entry)?;
+        (self.range.contains(&entry) && self.has_key(key)).then_some(entry)
+    }
+
+    /// Whether `row` is selected.
+    pub fn has_row(&self, row: &RowValue) -> bool {
+        self.entry_with(row.key.as_bytes(), |field| row.registers.get(field)).is_some()
+    }
+
+    /// Whether the row `key` is selected in the state `row`.
+    pub fn has_state(&self, key: &RowKey, row: &Row) -> bool {
+        self.entry_of(key.key().as_bytes(), row).is_some()
+    }
+
+    /// The rows of the selected ones among the sorted `entries`.
+    pub fn rows_in(&self, entries: &Entries) -> impl Iterator<Item = RowKey> {
+        let within = entries.positions(&self.range).map(|at| entries.entry(at));
+        within
+            .filter(|entry| self.has_key(self.key_of(entry)))
+            .filter_map(|entry| self.row_of(entry))
+    }
+
+    /// A range that has every selected entry.
+    pub fn range(&self) -> &Range<Vec<u8>> {
+        &self.range
     }
 
     /// Whether some entries within the range may not count.

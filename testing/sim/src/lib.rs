@@ -48,6 +48,6 @@ pub use store::{
 };
 pub use tracing::Level;
 pub use world::{
-    Backup, BucketBackup, Canary, Client, GroupPage, KeyedWrite, Node, QueryPage, SimBucket,
-    Watcher, World,
+    Backup, BucketBackup, Canary, Client, GroupPage, KeyedWrite, LiveQuery, Node, QueryPage,
+    SimBucket, Watcher, World,
 };

@@ -84,7 +84,7 @@ pub struct Plan {
     pub expire: bool,
     /// The secondary indexes of each replica that has [`Hold::All`].
     pub indexes: Vec<IndexDefinition>,
-    /// Whether the clients of those also ask for sums, groups and rows in reverse.
+    /// Whether the clients of those also ask for sums, groups and rows in reverse, and follow queries.
     pub dashboards: bool,
 }
 

@@ -17,7 +17,7 @@ for, each with a transport of its own. The transports share `_http` and `_pool`,
 `_admission` and `_batches` limit and combine the asynchronous client's calls in flight.
 """
 
-from ._async import AsyncClient, AsyncWatch
+from ._async import AsyncClient, AsyncLiveQuery, AsyncWatch
 from ._errors import (
     ConditionFailed,
     KeyExpired,
@@ -52,11 +52,12 @@ from ._model import (
     Version,
 )
 from ._rows import AsyncRows, Rows
-from ._sync import Client, Watch
+from ._sync import Client, LiveQuery, Watch
 
 __all__ = [
     "Answer",
     "AsyncClient",
+    "AsyncLiveQuery",
     "AsyncRows",
     "AsyncWatch",
     "Change",
@@ -71,6 +72,7 @@ __all__ = [
     "Groups",
     "KeyChange",
     "KeyExpired",
+    "LiveQuery",
     "NoSuchRow",
     "Op",
     "Page",

@@ -13,6 +13,7 @@ from ._batches import Batches
 from ._calls import Call, KeyRange, Query
 from ._fleet import Background, Fleet, Plan, Reply
 from ._http import Request, TransportError, Trust, tls_context
+from ._live import LiveCursor, LiveRows
 from ._model import Answer, Condition, Digest, Event, Fields, Groups, Op, Page, Pull, Row, RowId, Saved, Totals
 from ._process import PerProcess
 from ._rows import AsyncRows
@@ -238,14 +239,26 @@ class AsyncClient:
         With `shard=(i, n)`, only the keys in share `i` of `n` disjoint ones come, for `i` from 0.
         """
         cursor = WatchCursor(self._fleet, self._session, table, prefix, bookmark, rows, shard)
-        watch = AsyncWatch(self._http, cursor)
-        await watch._connect()
-        try:
-            while not cursor.has_started():
-                await watch._receive()
+        async with AsyncWatch(self._http, cursor)._started() as watch:
             yield watch
-        finally:
-            await watch._close()
+
+    @asynccontextmanager
+    async def live_query(
+        self,
+        table: str,
+        index: str,
+        equals: Sequence[object] = (),
+        *,
+        from_: object = None,
+        to: object = None,
+        prefix: str = "",
+        pull: Pull = "recent",
+    ) -> AsyncIterator["AsyncLiveQuery"]:
+        """As `Client.live_query`."""
+        query = Query(table, index, equals, from_, to, prefix)
+        cursor = LiveCursor(self._fleet, self._session, query, pull)
+        async with AsyncLiveQuery(self._http, cursor)._started() as live:
+            yield live
 
     async def aclose(self) -> None:
         """Closes the connections, unless this is a `session()` that only borrows them."""
@@ -279,19 +292,23 @@ class _Link:
             self.stream.close()
 
 
-class AsyncWatch:
-    """As `Watch`, for `async for`. A wait may be cancelled, and no event is lost."""
+class _Events:
+    """The connection of a watch or a live query, and the iteration over its events."""
 
     def __init__(self, http: PerProcess[Transport], cursor: WatchCursor) -> None:
         self._http = http
         self._cursor = cursor
         self._link = PerProcess(_Link)
 
-    @property
-    def bookmark(self) -> str:
-        """Where another watch can go on after the last event, or from the start of this one."""
-        assert self._cursor.bookmark is not None
-        return self._cursor.bookmark
+    @asynccontextmanager
+    async def _started(self) -> AsyncIterator[Self]:
+        await self._connect()
+        try:
+            while not self._cursor.has_started():
+                await self._receive()
+            yield self
+        finally:
+            await self._close()
 
     def __aiter__(self) -> Self:
         return self
@@ -311,6 +328,7 @@ class AsyncWatch:
             await _execute(self._http.get(), self._cursor.read_again())
             return
         link = self._link.get()
+        link.is_intact &= not self._cursor.must_restart
         with suppress(TransportError):
             if link.stream and link.is_intact:
                 # An exception, as from a signal's handler, may drop bytes that have been read.
@@ -332,6 +350,24 @@ class AsyncWatch:
         link = self._link.get()
         stream = await _execute(self._http.get(), self._cursor.connect())
         link.stream, link.is_intact = cast(Connection, stream), True
+
+
+class AsyncWatch(_Events):
+    """As `Watch`, for `async for`. A wait may be cancelled, and no event is lost."""
+
+    @property
+    def bookmark(self) -> str:
+        """Where another watch can go on after the last event, or from the start of this one."""
+        assert self._cursor.bookmark is not None
+        return self._cursor.bookmark
+
+
+class AsyncLiveQuery(_Events, LiveRows):
+    """As `LiveQuery`, for `async for`. A wait may be cancelled, and no event is lost."""
+
+    def __init__(self, http: PerProcess[Transport], cursor: LiveCursor) -> None:
+        self._live = cursor
+        super().__init__(http, cursor)
 
 
 async def _execute(http: Transport, plan: Plan[T]) -> T:

@@ -246,6 +246,14 @@ def watch(
     )
 
 
+def watch_query(query: Query, since: int, bookmark: str | None) -> Call[Response]:
+    call = watch(query.table, query.prefix, bookmark, rows=True, shard=None)
+    values = {"equals": query.equals, "from": query.from_, "to": query.to}
+    call.params |= {name: stringify_json(value) for name, value in values.items()}
+    call.params |= {"index": query.index, "since": since}
+    return call
+
+
 def change(data: bytes) -> Change:
     """Reads the data of a `change` event."""
     body = parse_json(data)

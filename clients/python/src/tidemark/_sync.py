@@ -12,6 +12,7 @@ from ._admission import Admission
 from ._calls import Call, KeyRange, Query
 from ._fleet import Background, Fleet, Plan, Reply
 from ._http import Request, TransportError, Trust, tls_context
+from ._live import LiveCursor, LiveRows
 from ._model import Answer, Condition, Digest, Event, Fields, Groups, Op, Page, Pull, Row, RowId, Saved, Totals
 from ._process import PerProcess, current_process
 from ._rows import Rows
@@ -288,13 +289,26 @@ class Client:
         With `shard=(i, n)`, only the keys in share `i` of `n` disjoint ones come, for `i` from 0.
         """
         cursor = WatchCursor(self._fleet, self._session, table, prefix, bookmark, rows, shard)
-        watch = Watch(self._http, cursor)
-        try:
-            while not watch._cursor.has_started():
-                watch._receive()
+        with Watch(self._http, cursor)._started() as watch:
             yield watch
-        finally:
-            watch._close()
+
+    @contextmanager
+    def live_query(
+        self,
+        table: str,
+        index: str,
+        equals: Sequence[object] = (),
+        *,
+        from_: object = None,
+        to: object = None,
+        prefix: str = "",
+        pull: Pull = "recent",
+    ) -> Iterator["LiveQuery"]:
+        """Reads every row that `query` would find, and then follows them until the block ends."""
+        query = Query(table, index, equals, from_, to, prefix)
+        cursor = LiveCursor(self._fleet, self._session, query, pull)
+        with LiveQuery(self._http, cursor)._started() as live:
+            yield live
 
     def close(self) -> None:
         """Closes the connections, unless this is a `session()` that only borrows them."""
@@ -311,12 +325,8 @@ class Client:
         return _execute(self._http.get(), self._fleet.plan(call, self._session))
 
 
-class Watch:
-    """An endless iterator of events. It fails over when its replica fails, and misses nothing.
-
-    It raises `ReadFailed` when no replica has taken it for `retry_for`. Iterating again goes on
-    from the same place.
-    """
+class _Events:
+    """The connection of a watch or a live query, and the iteration over its events."""
 
     def __init__(self, http: PerProcess[Transport], cursor: WatchCursor) -> None:
         self._http = http
@@ -324,11 +334,14 @@ class Watch:
         self._is_intact = False
         self._connect()
 
-    @property
-    def bookmark(self) -> str:
-        """Where another watch can go on after the last event, or from the start of this one."""
-        assert self._cursor.bookmark is not None
-        return self._cursor.bookmark
+    @contextmanager
+    def _started(self) -> Iterator[Self]:
+        try:
+            while not self._cursor.has_started():
+                self._receive()
+            yield self
+        finally:
+            self._close()
 
     def __iter__(self) -> Self:
         return self
@@ -343,7 +356,7 @@ class Watch:
         if self._cursor.must_read_again():
             _execute(self._http.get(), self._cursor.read_again())
             return
-        if self._process != current_process() or not self._is_intact:
+        if self._process != current_process() or not self._is_intact or self._cursor.must_restart:
             self._close()
             self._connect()
         try:
@@ -364,6 +377,35 @@ class Watch:
     def _connect(self) -> None:
         self._stream = cast(Connection, _execute(self._http.get(), self._cursor.connect()))
         self._process, self._is_intact = current_process(), True
+
+
+class Watch(_Events):
+    """An endless iterator of events. It fails over when its replica fails, and misses nothing.
+
+    It raises `ReadFailed` when no replica has taken it for `retry_for`. Iterating again goes on
+    from the same place.
+    """
+
+    @property
+    def bookmark(self) -> str:
+        """Where another watch can go on after the last event, or from the start of this one."""
+        assert self._cursor.bookmark is not None
+        return self._cursor.bookmark
+
+
+class LiveQuery(_Events, LiveRows):
+    """The `rows` that match a query, and an endless iterator of the changes to them.
+
+    A `Change` without a row means that the row no longer matches. After a `Reset` all rows have
+    been read again. It fails over as a `Watch` does.
+
+    The client's later calls see all that it has shown. But it may be behind those calls, and show
+    the client's own write only a tide later.
+    """
+
+    def __init__(self, http: PerProcess[Transport], cursor: LiveCursor) -> None:
+        self._live = cursor
+        super().__init__(http, cursor)
 
 
 def _execute(http: Transport, plan: Plan[T]) -> T:

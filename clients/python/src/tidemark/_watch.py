@@ -10,9 +10,10 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from . import _calls
+from ._calls import Call
 from ._errors import ReadFailed
 from ._fleet import Fleet, Plan
-from ._http import Origin, Stream
+from ._http import Origin, Response, Stream
 from ._model import Change, Event, Reset, RowId
 from ._session import Session, check_token, is_covered
 
@@ -43,6 +44,9 @@ def _token_of(bookmark: str | None) -> str:
 
 class WatchCursor:
     """Turns bytes into events, knows where to resume, and moves its client's session."""
+
+    must_restart = False
+    """Whether the stream is of no more use, so that `connect` must be called."""
 
     def __init__(
         self,
@@ -83,7 +87,7 @@ class WatchCursor:
             # Only this watch moves. It may have ended because it was read too slowly.
             first = self._fleet.origins.index(self._origin) + 1
             yield max(0.0, self._connected_at + MIN_RECONNECT_INTERVAL - time.monotonic())
-        call = _calls.watch(self._table, self._prefix, self.bookmark, self._rows, self._shard)
+        call = self._call()
         self._partial_line, self._fields, self._messages = bytearray(), {}, deque()
         sent = self.session.token
         response = yield from self._fleet.plan(call, self.session, first)
@@ -94,6 +98,9 @@ class WatchCursor:
         self._advance_session(Message(None, self.bookmark))
         assert response.stream is not None
         return response.stream
+
+    def _call(self) -> Call[Response]:
+        return _calls.watch(self._table, self._prefix, self.bookmark, self._rows, self._shard)
 
     def feed(self, chunk: bytes) -> None:
         """Takes more of the stream."""

@@ -10,8 +10,8 @@ use serde_json::json;
 use serde_json::value::{RawValue, to_raw_value};
 use tidemark_api::{JsonCondition, JsonOp, JsonRow, OpKind};
 use tidemark_client::{
-    Answer, Client, Code, Condition, Error, Event, Json, Op, Options, Pull, Query, Row, RowId,
-    Rows, Scan, Watch, WatchOptions, WriteError, WriteOptions,
+    Answer, Client, Code, Condition, Error, Event, Json, LiveQuery, Op, Options, Pull, Query, Row,
+    RowId, Rows, Scan, Watch, WatchOptions, WriteError, WriteOptions,
 };
 
 /// The arguments of every call.
@@ -90,6 +90,7 @@ async fn main() {
 struct Driver {
     clients: Vec<Client>,
     watches: Vec<Option<Watch>>,
+    live_queries: Vec<Option<LiveQuery>>,
 }
 
 impl Driver {
@@ -104,6 +105,19 @@ impl Driver {
                 self.watches.push(Some(call.watch(&self.clients[call.on]).await?));
                 return Ok(ok(self.watches.len() - 1));
             }
+            "live_query" => {
+                let live = self.clients[call.on].live_query(&call.query(), call.pull).await?;
+                self.live_queries.push(Some(live));
+                return Ok(ok(self.live_queries.len() - 1));
+            }
+            "live_rows" => {
+                let live = self.live_queries[call.on].as_ref().unwrap();
+                return Ok(ok((Vec::from_iter(live.rows().values()), live.too_large())));
+            }
+            "live_next" => {
+                return self.live_queries[call.on].as_mut().unwrap().next().await.map(event);
+            }
+            "close_live" => return Ok(ok(self.live_queries[call.on].take().is_some())),
             "get_at_once" => {
                 let named = self.clients.iter_mut().enumerate().filter_map(|(handle, db)| {
                     Some((call.sessions.iter().position(|&it| it == handle)?, db))

@@ -22,6 +22,7 @@ use tidemark_index::{Changes, Entries, Indexes, RowsState, Target};
 use tokio::sync::{Mutex, MutexGuard};
 use tokio::time::Instant;
 
+use super::live::LiveChanges;
 use super::projection::{project, projected_rows};
 use crate::cache::{View, within};
 use crate::shared::Shared;
@@ -45,6 +46,8 @@ pub(crate) struct IndexChanges<'a> {
     indexes: &'a Indexes,
     tide: TideId,
     changes: Vec<(Target, Changes)>,
+    /// For each table that has live queries: what they need, its keys and its indexed registers.
+    live: Vec<(LiveChanges, KeyRange, Vec<Text>)>,
     _turn: MutexGuard<'a, ()>,
 }
 
@@ -55,13 +58,26 @@ impl<'a> IndexChanges<'a> {
         let indexes = shared.indexes.as_ref()?;
         let turn = indexes.turn().await;
         let (mut followers, before) = begin(indexes, &shared.lock(), tide)?;
-        let (env, mut changes) = (shared.bucket.env(), Vec::new());
+        let (env, mut changes, mut live) = (shared.bucket.env(), Vec::new(), Vec::new());
         followers.sort_by(|(_, a), (_, b)| a.from.cmp(&b.from));
         for followers in followers.chunk_by(|(_, a), (_, b)| a.from == b.from) {
-            let Some(rows) = tide.rows.clone() else { break };
+            let name = followers[0].0.definition.table();
+            let keys =
+                KeyRange::with_prefix(RowKey::prefix(name, "").expect("it was checked").as_bytes());
+            // While every index of the table is being built, some of its rows are not looked up.
+            let mut logs = indexes.entry_logs().of_table(name);
+            logs.retain(|_| followers.iter().any(|(_, claimed)| *claimed == keys));
+            let mut for_live = LiveChanges::new(logs, indexes.entry_logs().max_memory());
+            let Some(rows) = tide.rows.clone() else {
+                live.push((for_live, keys, Vec::new()));
+                continue;
+            };
             let table = Arc::new(Table {
                 indexes: indexes.clone(),
-                fields: indexes.fields_of(followers[0].0.definition.table()),
+                fields: indexes.fields_of(name),
+                live: for_live
+                    .is_wanted()
+                    .then(|| parking_lot::Mutex::new(std::mem::take(&mut for_live))),
                 followers: followers.to_vec(),
                 before: before.clone(),
                 changes: Mutex::new(followers.iter().map(|_| Changes::default()).collect()),
@@ -69,13 +85,22 @@ impl<'a> IndexChanges<'a> {
             });
             let targets = followers.iter().map(|(target, _)| target.clone());
             let limit = TIMEOUT + TIMEOUT_PER_ROW * rows.sst().meta.data_rows();
-            match table.changes_within(limit, rows, env).await {
-                Some(Ok(batches)) => changes.extend(targets.zip(batches)),
+            match table.clone().changes_within(limit, rows, env).await {
+                Some(Ok(batches)) => {
+                    changes.extend(targets.zip(batches));
+                    let for_live = table.live.as_ref().map(|it| std::mem::take(&mut *it.lock()));
+                    live.extend(for_live.map(|it| (it, keys, table.fields.clone())));
+                }
                 Some(Err(problem)) => targets.for_each(|it| indexes.discard(&it, &problem)),
                 None => targets.for_each(|it| indexes.discard(&it, TOO_SLOW)),
             }
         }
-        Some(Self { indexes, tide: tide.header.id(), changes, _turn: turn })
+        Some(Self { indexes, tide: tide.header.id(), changes, live, _turn: turn })
+    }
+
+    /// Tells the live queries of the tide. `state` must apply it next, under this hold of the lock.
+    pub fn publish(&mut self, state: &State) {
+        self.live.drain(..).for_each(|(live, keys, fields)| live.publish(state, &keys, &fields));
     }
 
     /// Adds the changes to the indexes. `state` must have just applied their tide.
@@ -135,6 +160,8 @@ struct Table {
     before: Arc<Before>,
     /// The changes so far, for each follower.
     changes: Mutex<Vec<Changes>>,
+    /// Present if the table has live queries.
+    live: Option<parking_lot::Mutex<LiveChanges>>,
     /// The size of the entries that have been made, and have not lengthened the timeout yet.
     new_bytes: AtomicUsize,
 }
@@ -180,10 +207,12 @@ impl Table {
         tasks.try_collect::<()>().await?;
         let mut changes = std::mem::take(&mut *self.changes.lock().await);
         changes.iter_mut().for_each(Changes::consolidate);
+        self.live.iter().for_each(|live| live.lock().consolidate());
         Ok(changes)
     }
 
-    /// The deltas within `keys` in one block of a tide, if they may change an indexed register.
+    /// The deltas within `keys` in one block of a tide, if they may change an indexed register or
+    /// the table has live queries.
     fn deltas_in(
         &self,
         rows: &Arc<InMemorySst>,
@@ -200,7 +229,7 @@ impl Table {
                     Delta::Whole(Row::decode_projected(&value, &self.fields).map_err(corrupt)?)
                 }
             };
-            if !matches!(&delta, Delta::Whole(row) if row.is_empty()) {
+            if self.live.is_some() || !matches!(&delta, Delta::Whole(row) if row.is_empty()) {
                 deltas.push((RowKey::from_bytes(key).map_err(corrupt)?, delta));
             }
         }
@@ -222,6 +251,9 @@ impl Table {
                 if claimed.contains(key.as_bytes()) {
                     target.definition.add_change(&key, &old, &new, batch);
                 }
+            }
+            if let Some(live) = &self.live {
+                live.lock().add(&key, old, &new);
             }
             new.drop_stable_metadata(*tidemark, true);
             recent.insert(&key, tide + 1, &new);

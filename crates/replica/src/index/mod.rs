@@ -1,6 +1,7 @@
 //! Feeds the secondary indexes (`--index`) from the replica's rows.
 //!
 //! - `follow` computes what each tide changes in them, before the tide is applied.
+//! - `live` adds what live queries need to know of that tide.
 //! - `build` scans a table for an index that is new or was discarded.
 //! - `projection` reads only the indexed registers of rows.
 //!
@@ -8,6 +9,7 @@
 
 mod build;
 mod follow;
+mod live;
 mod projection;
 
 use std::sync::Arc;

@@ -16,6 +16,8 @@ use tokio::time::Instant;
 
 use super::catch_up::{CatchUp, Listing, NotListed};
 use super::event::PartialRound;
+use super::live::LiveQuery;
+use super::sleepers::{Sleep, Sleepers};
 use super::{Content, RETRY, STALL_TIMEOUT, Shard};
 use crate::admission::memory::{MemoryEstimate, Priority};
 use crate::cache::{CachedSst, Metered};
@@ -59,6 +61,8 @@ pub(super) struct Backlog {
     keys: KeyRange,
     pub shard: Shard,
     content: Content,
+    /// Present if only the rows that match a query are watched.
+    pub live: Option<Box<LiveQuery>>,
     /// Every change up to this tide is in a batch, or has been delivered.
     listed: TideNo,
     /// The last tide of a round that is partly listed, and the key at which it continues.
@@ -87,6 +91,7 @@ impl Backlog {
             keys,
             shard: Shard::ALL,
             content,
+            live: None,
             listed,
             unfinished: None,
             catch_up: None,
@@ -140,6 +145,7 @@ impl Backlog {
     /// Drops all batches, and continues after `tide`.
     pub fn restart(&mut self, tide: TideNo) {
         (self.listed, self.unfinished, self.catch_up) = (tide, None, None);
+        self.live.iter_mut().for_each(|live| live.restart());
         self.batches.clear();
     }
 
@@ -151,7 +157,8 @@ impl Backlog {
     /// Whether another batch may be added, if each row takes `row_memory` bytes.
     pub fn has_room(&mut self, row_memory: usize) -> bool {
         let keys = || self.batches.iter().flat_map(|batch| &batch.keys);
-        let key_memory = keys().map(|key| size_of::<RowKey>() + key.as_bytes().len()).sum();
+        let key_memory: usize = keys().map(|key| size_of::<RowKey>() + key.as_bytes().len()).sum();
+        let key_memory = key_memory + self.live.as_ref().map_or(0, |live| live.memory());
         let max_rows = self.shared.budget.rows / ROW_CACHE_DIVISOR / row_memory;
         // Without rows, there is nothing to prefetch.
         let max_batches = if self.content == Content::Rows { MAX_BATCHES } else { 1 };
@@ -159,10 +166,35 @@ impl Backlog {
         self.memory.resize(key_memory) && fits || self.batches.is_empty()
     }
 
+    /// Whether the replica's own writes are delivered ahead of their tides. Without the row, a watch
+    /// could not tell whether the tide brings a further change to it. And a live query learns only
+    /// from the tide whether the row has matched.
+    pub fn lists_own_writes(&self) -> bool {
+        self.content == Content::Rows && self.live.is_none()
+    }
+
+    /// Goes to sleep among `sleepers`, if nothing is left to list or to deliver.
+    pub fn sleep(&self, sleepers: &Arc<Sleepers>, state: &State) -> Option<Sleep> {
+        if !self.batches.is_empty() || self.catch_up.is_some() || self.has_unlisted_changes()(state)
+        {
+            return None;
+        }
+        let range = match &self.live {
+            Some(live) => live.selection.range().clone(),
+            None => self.keys.from.clone()..self.keys.until.clone()?,
+        };
+        sleepers.add((&self.shared, state), self.live.as_ref().map(|live| &live.log), range)
+    }
+
+    /// Passes the tides up to `tide`, which the watch has slept through.
+    pub fn skip_to(&mut self, tide: TideNo) {
+        self.listed = tide;
+    }
+
     /// Returns a predicate for whether the replica has changes that are not listed yet.
     pub fn has_unlisted_changes(&self) -> impl Fn(&State) -> bool + use<> {
-        let (listed, own, has_rows) = (self.listed, self.own, self.content == Content::Rows);
-        move |state| state.header().tide > listed || has_rows && state.version().own_segment > own
+        let (listed, own, lists_own) = (self.listed, self.own, self.lists_own_writes());
+        move |state| state.header().tide > listed || lists_own && state.version().own_segment > own
     }
 
     /// Adds up to `max_keys` of the keys that own segments have changed. The remaining keys are
@@ -198,6 +230,17 @@ impl Backlog {
         max_keys: usize,
         early: &mut DeliveredEarly,
     ) -> Result<(), NotListed> {
+        if let (Some(live), None, None) = (&mut self.live, &self.catch_up, &self.unfinished) {
+            let newest = self.shared.lock().header().tide;
+            match live.list((self.listed, newest), self.shard, max_keys) {
+                Some(listing) => {
+                    self.push_listing(listing);
+                    return Ok(());
+                }
+                None if live.is_resumed => {}
+                None => return Err(NotListed::NotLogged),
+            }
+        }
         if self.catch_up.is_none() {
             match self.list_known_tides(max_keys, early).await {
                 Err(NotListed::TidesLost) => {}
@@ -277,7 +320,7 @@ impl Backlog {
 }
 
 /// The first `max_keys` keys of `shard` that `tides` have within `range`, and how many tides have each.
-async fn keys_in(
+pub(super) async fn keys_in(
     shared: &Shared,
     tides: &[Arc<CachedSst>],
     range: &KeyRange,

@@ -19,6 +19,8 @@ const MIN_ROUND_SIZE: usize = 32 << 10;
 
 /// Why no keys were listed.
 pub(super) enum NotListed {
+    /// The log of a live query lacks the next tide, and the watch must be resumed.
+    NotLogged,
     /// The tides that the watch needs are gone from the bucket.
     TidesLost,
     /// A request has failed, or there was no memory.

@@ -6,7 +6,8 @@
 //! they are gone from there too does the client get a reset.
 //!
 //! `backlog` finds the changed keys and prefetches their rows. This module reads those rows, a few
-//! at a time, and makes events of them. A watch of keys alone reads no rows.
+//! at a time, and makes events of them. A watch of keys alone reads no rows. A `live` query is a watch
+//! with another source of keys. Idle watches wait among the `sleepers`.
 //!
 //! A watch that cannot stay current ends, so that its client resumes on another replica. That
 //! happens when the replica has stopped pulling, when no row can be read, or when the watch keeps
@@ -15,18 +16,21 @@
 mod backlog;
 mod catch_up;
 mod event;
+mod live;
 mod old_keys;
 mod shard;
+mod sleepers;
+mod start;
 
 use std::collections::VecDeque;
 use std::future::pending;
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::select;
 use tidemark_bucket::Backoff;
-use tidemark_bucket::sst::KeyRange;
 use tidemark_crdt::{RowKey, TideNo};
 use tokio::time::{Instant, timeout_at};
 use xxhash_rust::xxh3::xxh3_128;
@@ -36,11 +40,11 @@ use self::catch_up::NotListed;
 pub use self::event::{Bookmark, Event};
 pub(crate) use self::old_keys::OldKeys;
 pub use self::shard::Shard;
+use self::sleepers::Sleep;
+pub(crate) use self::sleepers::Sleepers;
 use crate::admission::cpu::Background;
 use crate::admission::memory::Priority;
-use crate::read::{
-    Found, TYPICAL_ROW_MEMORY, batch_estimate, read_rows, row_memory, wait_until_fresh,
-};
+use crate::read::{Found, TYPICAL_ROW_MEMORY, batch_estimate, read_rows, row_memory};
 use crate::state::State;
 use crate::{Error, Pull, ReadResult, Replica, RequestOptions, Reservation, Session};
 
@@ -88,6 +92,9 @@ pub struct Watch {
     replica: Replica,
     content: Content,
     backlog: Backlog,
+    sleepers: Arc<Sleepers>,
+    /// Present while the watch is among them.
+    sleep: Option<Sleep>,
     delivered: Bookmark,
     delivered_early: DeliveredEarly,
     events: VecDeque<Event>,
@@ -110,83 +117,6 @@ pub struct Watch {
     first_tide: TideNo,
     is_resumed: bool,
     ended: bool,
-}
-
-impl Replica {
-    /// Watches the rows that start with `prefix`, from `resume` or else from now.
-    ///
-    /// The first event is a [`Event::Progress`] that says where the watch begins.
-    pub async fn watch(
-        &self,
-        prefix: RowKey,
-        resume: Option<Bookmark>,
-        options: &RequestOptions,
-    ) -> Result<Watch, Error> {
-        self.start_watch(prefix, Content::Rows, resume, options).await
-    }
-
-    /// As [`Self::watch`], but each change is an [`Event::Key`], and no row is read.
-    pub async fn watch_keys(
-        &self,
-        prefix: RowKey,
-        resume: Option<Bookmark>,
-        options: &RequestOptions,
-    ) -> Result<Watch, Error> {
-        self.start_watch(prefix, Content::Keys, resume, options).await
-    }
-
-    async fn start_watch(
-        &self,
-        prefix: RowKey,
-        content: Content,
-        resume: Option<Bookmark>,
-        options: &RequestOptions,
-    ) -> Result<Watch, Error> {
-        let (shared, deadline) = (&self.shared, options.deadline());
-        wait_until_fresh(shared, options, deadline).await?;
-        if let Some(Bookmark { session, .. }) = resume {
-            wait_until_fresh(
-                shared,
-                &RequestOptions { session: Some(session), pull: Pull::None, ..options.clone() },
-                deadline,
-            )
-            .await?;
-        }
-        let version = {
-            let mut state = shared.lock();
-            if !state.has_pulled_lately(Instant::now()) {
-                let cut_off = shared.is_cut_off(&mut state);
-                return Err(if cut_off { Error::BucketUnreachable } else { Error::NotReady });
-            }
-            state.version()
-        };
-        let session = shared.session_at(&version);
-        let is_resumed = resume.is_some();
-        let delivered = resume.unwrap_or(Bookmark { tide: version.tide(), session, partial: None });
-        let keys = KeyRange::with_prefix(prefix.as_bytes());
-        let own = version.own_segment.filter(|_| !is_resumed);
-        let mut backlog = Backlog::new(shared.clone(), keys, content, delivered.tide, own);
-        backlog.begin_after(delivered.partial.as_ref());
-        Ok(Watch {
-            replica: self.clone(),
-            content,
-            backlog,
-            delivered: delivered.clone(),
-            delivered_early: DeliveredEarly::new(),
-            events: [Event::Progress { bookmark: delivered }].into(),
-            memory: shared.answers.empty(Priority::Background),
-            row_memory: TYPICAL_ROW_MEMORY,
-            next_heartbeat: Instant::now() + HEARTBEAT_INTERVAL,
-            reading_since: None,
-            slow_row_at: None,
-            listing_since: None,
-            pending_tide: None,
-            lag_then: 0,
-            first_tide: version.tide(),
-            is_resumed,
-            ended: false,
-        })
-    }
 }
 
 fn has_pulled_within(state: &State, max_age: Duration) -> bool {
@@ -241,6 +171,9 @@ impl Watch {
             drop(self.take_memory());
             tokio::task::consume_budget().await;
             if Instant::now() >= self.next_heartbeat {
+                if let Some(tide) = self.sleep.as_ref().and_then(Sleep::quiet_upto) {
+                    self.skip_to(tide);
+                }
                 self.check_health();
                 if !self.ended {
                     self.events.push_back(Event::Progress { bookmark: self.delivered.clone() });
@@ -279,6 +212,11 @@ impl Watch {
         if self.ended {
             return;
         }
+        if let Some(sleep) = &mut self.sleep {
+            let quiet_upto = sleep.woken().await;
+            self.sleep = None;
+            return self.skip_to(quiet_upto);
+        }
         let shared = self.replica.shared.clone();
         let (has_changes, has_room) =
             (self.backlog.has_unlisted_changes(), self.backlog.has_room(self.row_memory));
@@ -288,8 +226,13 @@ impl Watch {
                 self.pending_tide = Some((state.header().tide, Instant::now()));
                 self.lag_then = state.header().tide - self.delivered.tide;
             }
+            self.sleep = self.backlog.sleep(&self.sleepers, &state);
             has_room && has_changes(&state)
         };
+        if self.sleep.is_some() {
+            self.listing_since = None;
+            return;
+        }
         if self.backlog.front().is_some() {
             let waited = self.reading_since.get_or_insert_with(Instant::now).elapsed();
             if (!can_list || waited >= MAX_LISTING_AHEAD) && self.backlog.is_front_ready() {
@@ -315,8 +258,14 @@ impl Watch {
         select(prefetched, pin!(shared.wait(wake))).await;
     }
 
+    /// Notes that no tide up to `tide` has had a change for the sleeping watch.
+    fn skip_to(&mut self, tide: TideNo) {
+        self.backlog.skip_to(tide);
+        self.complete(tide);
+    }
+
     fn end(&mut self, reason: Option<&'static str>) {
-        self.ended = true;
+        (self.ended, self.sleep) = (true, None);
         self.backlog.restart(self.delivered.tide);
         if let Some(reason) = reason {
             metrics::counter!("tidemark_watches_ended_total", "reason" => reason).increment(1);
@@ -334,15 +283,15 @@ impl Watch {
             Content::Rows => self.rows_per_read(),
             Content::Keys => MAX_KEYS_PER_BATCH,
         };
-        // Without the row, a watch could not tell whether the tide brings a further change to it.
         // Own writes do not move the bookmark, so they must not come first at every resume.
-        if self.content == Content::Rows && self.backlog.has_listed(self.first_tide) {
+        if self.backlog.lists_own_writes() && self.backlog.has_listed(self.first_tide) {
             let room = MAX_DELIVERED_EARLY.saturating_sub(self.delivered_early.len());
             self.backlog.list_own(max_keys.min(room), &mut self.delivered_early);
         }
         match self.backlog.list_tides(max_keys, &mut self.delivered_early).await {
             Ok(()) => {}
             Err(NotListed::TidesLost) => self.reset(),
+            Err(NotListed::NotLogged) => self.end(Some("not_logged")),
             Err(NotListed::TryAgain) => return RETRY.wait(self.replica.shared.bucket.env()).await,
         }
         self.listing_since = None;
@@ -368,7 +317,7 @@ impl Watch {
         self.replica.shared.cpu.background_turn(Background::Watch).await;
         let max_rows = self.rows_per_read();
         let Some(batch) = self.backlog.front() else { return };
-        let keys = &batch.keys[..max_rows.min(batch.keys.len())];
+        let keys = &batch.keys[..max_rows.min(batch.keys.len())].to_vec()[..];
         let count = keys.len();
         if count > 0 {
             let options = RequestOptions {
@@ -399,6 +348,11 @@ impl Watch {
                 self.slow_row_at = is_slow.then(Instant::now).or(self.slow_row_at);
                 let no_rows = read_rows(shared, &[], &options, estimate).boxed().await;
                 answer = no_rows.map(|it| ReadResult { value: vec![Found::TooLarge], ..it });
+            }
+            if let (Some(live), Ok(found)) = (&self.backlog.live, &mut answer)
+                && let Err(error) = live.filter(shared, keys, &mut found.value).boxed().await
+            {
+                answer = Err(Error::Unavailable(error.to_string()));
             }
             self.row_memory = row_memory;
             match answer {

@@ -9,7 +9,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use tidemark_api::Pull;
-
+use tidemark_crdt::Json;
 use tidemark_http::Problem;
 use tidemark_replica::Shard;
 
@@ -27,7 +27,7 @@ pub enum Vector {
 
 /// The parameters that every call accepts, so that a client can send the same ones everywhere.
 const COMMON: [&str; 3] = ["timeout_ms", "pull", "vector"];
-/// The number of fields in [`Params`].
+/// The most parameters of one call.
 const MAX_PARAMETERS: usize = 11;
 
 /// Every parameter that the API has. No part of a query is ignored, since it may be a mistyped
@@ -45,6 +45,39 @@ pub struct Params<'a> {
     pub before: Option<Cow<'a, str>>,
     pub reverse: bool,
     limit: Option<Cow<'a, str>>,
+    /// Boxed, since only a watch has these.
+    pub watch: Option<Box<WatchParams>>,
+}
+
+/// Where a watch begins, and the query whose rows it follows.
+#[derive(Debug, Default)]
+pub struct WatchParams {
+    pub since: Option<u64>,
+    pub index: Option<String>,
+    pub equals: Option<Vec<Json>>,
+    pub from: Option<Json>,
+    pub to: Option<Json>,
+}
+
+impl WatchParams {
+    fn set(&mut self, name: &str, text: &str) -> Result<(), Problem> {
+        let not_json = |form: &str, error: serde_json::Error| {
+            Problem::invalid(format!("`{name}` must be {form}, as JSON: {error}"))
+        };
+        let bound =
+            || serde_json::from_str(text).map_err(|it| not_json("a value such as 5 or \"a\"", it));
+        match name {
+            "since" => self.since = Some(number(name, text, 0..=u64::MAX)?),
+            "index" => self.index = Some(text.into()),
+            "equals" => {
+                let values = serde_json::from_str(text);
+                self.equals = values.map_err(|it| not_json("a list such as [\"a\",5]", it))?;
+            }
+            "from" => self.from = bound()?,
+            _ => self.to = bound()?,
+        }
+        Ok(())
+    }
 }
 
 impl<'a> Params<'a> {
@@ -62,6 +95,7 @@ impl<'a> Params<'a> {
             before: None,
             reverse: false,
             limit: None,
+            watch: None,
         };
         let (known, mut given) = (|| COMMON.iter().chain(own).copied(), [None; MAX_PARAMETERS]);
         for pair in query.split('&').filter(|pair| !pair.is_empty()) {
@@ -110,6 +144,9 @@ impl<'a> Params<'a> {
             ("shard", text) => self.shard = text.parse()?,
             ("reverse", "true" | "false") => self.reverse = value == "true",
             ("reverse", _) => return Err(Problem::invalid("`reverse` must be true or false")),
+            ("since" | "index" | "equals" | "from" | "to", text) => {
+                self.watch.get_or_insert_default().set(name, text)?;
+            }
             ("before", _) => self.before = Some(value),
             ("key", _) => self.key = value,
             ("prefix", _) => self.prefix = value,

@@ -42,7 +42,7 @@ impl Endpoint {
             Self::Scan => &["prefix", "after", "before", "reverse", "limit"],
             Self::Tables => &["prefix"],
             Self::Fields => &["key", "after", "limit"],
-            Self::Watch => &["prefix", "rows", "shard"],
+            Self::Watch => &["prefix", "rows", "shard", "since", "index", "equals", "from", "to"],
             _ => &[],
         }
     }

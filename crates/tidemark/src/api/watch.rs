@@ -12,6 +12,7 @@ use http::header::CACHE_CONTROL;
 use http::{HeaderName, HeaderValue};
 use serde::Serialize;
 use serde_json::value::{RawValue, to_raw_value};
+use tidemark_api::Query;
 use tidemark_crdt::{RowKey, RowValue};
 use tidemark_replica::{
     Bookmark, Caller, Event, Replica, RequestKind, Reservation, Version, Watch,
@@ -20,8 +21,9 @@ use utoipa::ToSchema;
 
 use super::guarded::Guarded;
 use super::input::Input;
-use super::params::Vector;
+use super::params::{Vector, WatchParams};
 use super::read::VersionJson;
+use super::read::query::note_missing_index;
 use super::route::Route;
 use super::schema;
 use tidemark_http::{Body, Problem, Response, respond, with_guard};
@@ -33,7 +35,7 @@ const LAST_EVENT_ID: HeaderName = HeaderName::from_static("last-event-id");
 pub struct Change<'a> {
     table: &'a str,
     key: &'a str,
-    /// The row as it is now, or null if it no longer exists. Left out with `rows=false`.
+    /// The row as it is now, or null if it no longer exists or matches. Left out with `rows=false`.
     #[schema(value_type = Option<schema::Row>, required = false)]
     #[serde(skip_serializing_if = "Option::is_none")]
     row: Option<&'a Option<RowValue>>,
@@ -65,6 +67,10 @@ pub struct TooLarge<'a> {
 /// replica. For a row of more than 64 MiB, a `too_large` event with a `TooLarge` as its data comes
 /// in place of `change`. A stream also ends when its token is revoked or loses a right.
 ///
+/// With `index` it is a live query, and tells only of the rows that match as in `/v1/query`. A row
+/// that has matched since the start and no longer does comes with a null `row`. After a resume, so
+/// may one that never has. A replica that lacks the index answers `unavailable`.
+///
 /// Each event's data has a `session`, which is also what follows the dot in an `id`. Join the latest
 /// to the client's own token with a dot, so that later calls see all that the watch has shown.
 #[utoipa::path(
@@ -77,6 +83,16 @@ pub struct TooLarge<'a> {
             description = "With `false`, a `change` event has no `row`, and costs no read"),
         ("shard" = Option<String>, Query, nullable = false, example = "0/8",
             description = "`I/N`: only the keys in share I of N disjoint ones, for I from 0"),
+        ("since" = Option<u64>, Query, nullable = false,
+            description = "Resume after this tide, unless there is a `Last-Event-ID`"),
+        ("index" = Option<String>, Query, nullable = false, pattern = "^[A-Za-z0-9_-]{1,64}$",
+            description = "Only the rows that match a query of this index"),
+        ("equals" = Option<String>, Query, nullable = false, example = r#"["SYD","held"]"#,
+            description = "With `index`: the values of its leading fields, as a JSON array"),
+        ("from" = Option<String>, Query, nullable = false,
+            description = "With `index`: the lowest value of the next field, as JSON"),
+        ("to" = Option<String>, Query, nullable = false,
+            description = "With `index`: the next field must be below this, as JSON"),
         ("Last-Event-ID" = Option<String>, Header, nullable = false, description = "Where to resume"),
         schema::SessionHeader, schema::Freshness, schema::Timeout,
     ),
@@ -90,15 +106,24 @@ pub async fn watch(
     route: Route<'_>,
     input: &Input<'_>,
 ) -> Result<Response, Problem> {
-    let params = input.params()?;
+    let mut params = input.params()?;
     let advice = "`Last-Event-ID` must be the `id` of an earlier event, unchanged";
-    let resume = input.header(LAST_EVENT_ID, advice)?;
-    let prefix = route.prefix(&params.prefix)?;
+    let mut resume = input.header(LAST_EVENT_ID, advice)?;
+    let own = *params.watch.take().unwrap_or_default();
+    let (since, is_live) = (own.since, own.index.is_some());
+    let prefix =
+        route.prefix(if is_live { replica.narrow(&params.prefix) } else { &params.prefix })?;
+    let query = live_query(own, &prefix, params.rows)?;
     let replica = replica.for_rows([&prefix])?;
     let options = input.admit(replica, RequestKind::ColdRead, &params).await?;
-    let watch = match params.rows {
-        true => replica.watch(prefix, resume, &options).await?,
-        false => replica.watch_keys(prefix, resume, &options).await?,
+    if let (None, Some(tide)) = (&resume, since) {
+        resume = Some(replica.bookmark_at(tide, &options).await?);
+    }
+    let watch = match &query {
+        Some(query) => (replica.watch_query(query, resume, &options).await)
+            .map_err(|error| note_missing_index(error.into(), replica, query, input.peer))?,
+        None if params.rows => replica.watch(prefix, resume, &options).await?,
+        None => replica.watch_keys(prefix, resume, &options).await?,
     };
 
     let events =
@@ -110,6 +135,29 @@ pub async fn watch(
     // Asks proxies such as nginx not to buffer the events.
     headers.insert("x-accel-buffering", HeaderValue::from_static("no"));
     Ok(response)
+}
+
+/// The query that `params` name for the keys with `prefix`, if any.
+fn live_query(
+    params: WatchParams,
+    prefix: &RowKey,
+    has_rows: bool,
+) -> Result<Option<Query>, Problem> {
+    let WatchParams { index, equals, from, to, .. } = params;
+    let Some(index) = index else {
+        return match equals.is_some() || from.is_some() || to.is_some() {
+            true => Err(Problem::invalid("`equals`, `from` and `to` need an `index`")),
+            false => Ok(None),
+        };
+    };
+    if !has_rows {
+        let why =
+            "`index` cannot go with `rows=false`, since only `row` says whether a row matches";
+        return Err(Problem::invalid(why));
+    }
+    let mut query = Query::new(prefix.table(), &index).prefix(prefix.key());
+    (query.equals, query.from, query.to) = (equals.unwrap_or_default(), from, to);
+    Ok(Some(query))
 }
 
 fn events(

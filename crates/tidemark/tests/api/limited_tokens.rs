@@ -87,6 +87,7 @@ fn requests() -> Vec<(&'static str, String, Value, bool)> {
             ("scan", "rows?prefix=acme/&reverse=true&before="),
             ("watch", "watch?prefix="),
             ("watch", "watch?rows=false&prefix="),
+            ("watch", "watch?index=f&prefix="),
         ] {
             add(call, &format!("tables/{table}/{rest}{key}"), Value::Null, may);
         }
@@ -193,6 +194,10 @@ async fn a_search_finds_counts_and_points_to_only_the_own_rows() {
             assert_eq!(found, own, "{asked}");
         }
     }
+    let mut live = Listener::start(&acme, "index=f&from=2&to=3").await;
+    root.write(&["a-globex", "acme/1", "globex/1"].map(|key| set(key, 2))).await.ok();
+    assert_eq!(live.change(|_| true).await["key"], "acme/1");
+
     let missing = query(&acme, json!({"index": "other"})).await;
     assert!(!missing.problem(503, "unavailable").to_string().contains("--index"));
 

@@ -19,6 +19,7 @@ mod keyed;
 mod large_rows;
 mod lifecycle;
 mod limited_tokens;
+mod live_queries;
 mod load;
 mod memory;
 mod pauses;

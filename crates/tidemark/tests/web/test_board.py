@@ -148,9 +148,22 @@ def test_a_line_that_has_just_moved_under_the_pointer_takes_no_press(open_board,
     }""")
     write(replicas[0], op("delete", "HF-2003"))
     expect(line(page, "HF-2003")).to_have_count(0)
+    expect(page.get_by_role("status")).to_contain_text("HF-2006 has just moved")
     button(page, "HF-2009", "Claim").click()
     expect(page.get_by_role("status")).to_have_text("HF-2009 is yours.")
     assert not any("HF-2006" in (request.post_data or "") for request in writes)
+
+
+def test_a_reload_shows_the_same_loads(open_board, replicas):
+    page = open_board("Ann", "us-east")
+    ops = [op("set", key, "depot", value="SYD") for key in ("HF-1", "HF-2")]
+    write(replicas[0], *ops, op("set", "HF-2", "status", value="open"))
+    keys = ["HF-2", *(f"HF-{number}" for number in range(2003, 2037, 3))]
+    expect(page.locator("#loads td:first-child")).to_have_text(keys)
+    page.reload()
+    expect(page.locator("#loads td:first-child")).to_have_text(keys)
+    write(replicas[0], op("set", "HF-1", "status", value="open"))
+    expect(page.locator("#loads td:first-child")).to_have_text(["HF-1", *keys])
 
 
 def test_paused_replicas_leave_no_loads_under_another_depot(open_board, replicas):

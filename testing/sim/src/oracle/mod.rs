@@ -57,7 +57,7 @@ use self::losses::Losses;
 pub(crate) use self::mirrors::MirrorOracle;
 pub use self::promise::{Promise, Violation};
 pub(crate) use self::promise::{bail, ensure};
-pub(crate) use self::queries::{first_page, is_same_value};
+pub(crate) use self::queries::{first_page, is_same_value, is_selected};
 pub(crate) use self::reads::{Asked, expect_digest};
 pub(crate) use self::receipts::Arrival;
 use self::rows::Event;
@@ -101,6 +101,8 @@ pub struct Tally {
     pub queried_rows: u64,
     /// Rows that sums and groups have covered.
     pub summed_rows: u64,
+    /// Changes that live queries have told of.
+    pub live_changes: u64,
     /// Tides.
     pub tides: u64,
     /// Gatherers' terms.
@@ -153,6 +155,7 @@ impl std::ops::AddAssign for Tally {
         self.strong_answers += other.strong_answers;
         self.queried_rows += other.queried_rows;
         self.summed_rows += other.summed_rows;
+        self.live_changes += other.live_changes;
         self.tides += other.tides;
         self.terms += other.terms;
         self.epochs += other.epochs;

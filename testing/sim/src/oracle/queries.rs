@@ -17,20 +17,11 @@ impl Oracle {
         after: Option<&RowValue>,
         writes: &WriteSet,
     ) -> Vec<RowValue> {
-        let place = |row: &RowValue| {
-            let values = fields.iter().map(|field| row.registers.get(field).map(Sorted::of));
-            Some((values.collect::<Option<Vec<_>>>()?, row.key.clone()))
-        };
-        let equals: Vec<_> = query.equals.iter().map(Sorted::of).collect();
-        let later = if query.reverse { Ordering::Less } else { Ordering::Greater };
+        let place = |row: &RowValue| Some((values_of(row, fields)?, row.key.clone()));
+        let later = Some(if query.reverse { Ordering::Less } else { Ordering::Greater });
         let is_wanted = |row: &RowValue| {
-            let Some((values, key)) = place(row) else { return false };
-            row.table == query.table
-                && key.starts_with(&*query.prefix)
-                && values.starts_with(&equals)
-                && query.from.as_ref().is_none_or(|from| values[equals.len()] >= Sorted::of(from))
-                && query.to.as_ref().is_none_or(|to| values[equals.len()] < Sorted::of(to))
-                && after.is_none_or(|after| place(row).partial_cmp(&place(after)) == Some(later))
+            is_selected(row, (query, fields))
+                && after.is_none_or(|after| place(row).partial_cmp(&place(after)) == later)
         };
         let mut rows: Vec<_> = self.rows(writes).filter(is_wanted).collect();
         rows.sort_by(|a, b| place(a).partial_cmp(&place(b)).unwrap_or(Ordering::Equal));
@@ -86,6 +77,21 @@ impl Oracle {
         tables.dedup();
         tables
     }
+}
+
+/// Whether `query` asks an index on `fields` for `row`.
+pub(crate) fn is_selected(row: &RowValue, (query, fields): (&Query, &[Text])) -> bool {
+    let Some(values) = values_of(row, fields) else { return false };
+    let equals: Vec<_> = query.equals.iter().map(Sorted::of).collect();
+    row.table == query.table
+        && row.key.starts_with(&*query.prefix)
+        && values.starts_with(&equals)
+        && query.from.as_ref().is_none_or(|from| values[equals.len()] >= Sorted::of(from))
+        && query.to.as_ref().is_none_or(|to| values[equals.len()] < Sorted::of(to))
+}
+
+fn values_of(row: &RowValue, fields: &[Text]) -> Option<Vec<Sorted>> {
+    fields.iter().map(|field| row.registers.get(field).map(Sorted::of)).collect()
 }
 
 /// It adds floats, so the workload's numbers must be exact as such.

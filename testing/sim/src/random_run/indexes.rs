@@ -4,7 +4,7 @@ use tidemark_crdt::{Change, DEADLINE_FIELD, Json, Op, RowKey};
 use tidemark_replica::{Error, Hold, IndexDefinition, Pull, Query, RangeScan, Scan};
 use tokio::time::sleep;
 
-use crate::{Client, Node, Plan, SimRng, World};
+use crate::{Client, LiveQuery, Node, Plan, SimRng, Watcher, World};
 
 const INDEXES: [&str; 4] =
     ["shipments.ab=a,b", "shipments.b=b", "shipments.due=_expires", "depots.ba=b,a"];
@@ -48,6 +48,29 @@ pub(super) async fn work(world: World, rows: usize) {
         if !user.call(&world, &node).await || user.rng.chance(0.1) {
             node = user.rng.pick(&world.replicas);
         }
+    }
+}
+
+/// Live queries and watches of a few rows each, so many that a replica lets the idle ones sleep.
+pub(super) struct Screens {
+    queries: Vec<LiveQuery>,
+    watchers: Vec<Watcher>,
+}
+
+impl Screens {
+    pub fn start(world: &World, rows: usize) -> Self {
+        let user = User { rng: world.rng().fork(), client: world.client(), rows };
+        let follow = |_| {
+            let index = &user.rng.pick(&world.plan().indexes);
+            world.live_query(index, user.any_query(index), user.rng.chance(0.6))
+        };
+        let watchers = (0..9).map(|_| world.watcher(user.any_key(user.any_table()))).collect();
+        Self { queries: (0..12).map(follow).collect(), watchers }
+    }
+
+    pub fn are_current(&self) -> Result<(), String> {
+        self.queries.iter().try_for_each(LiveQuery::is_current)?;
+        self.watchers.iter().try_for_each(Watcher::is_current)
     }
 }
 

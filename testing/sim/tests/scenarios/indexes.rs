@@ -73,8 +73,8 @@ fn dashboards_equal_filtered_scans_in_random_runs() {
         *total.lock() += report.tally;
         report
     });
-    let total @ Tally { summed_rows, .. } = total.into_inner();
-    assert!(summed_rows > 2_000, "{total:?}");
+    let total @ Tally { summed_rows, live_changes, .. } = total.into_inner();
+    assert!(summed_rows > 2_000 && live_changes > 2_000, "{total:?}");
 }
 
 #[test]
@@ -130,6 +130,29 @@ fn own_writes_are_found_while_cut_off_until_a_concurrent_delete_overrules_them()
         assert_eq!(index(world).unwrap().builds, 1);
         Ok(())
     });
+}
+
+/// Both writes are in one tide, so no tide leaves the row in the state that the query has found.
+#[test]
+fn a_live_query_takes_back_a_row_that_only_own_writes_have_shown() {
+    for watches_first in [true, false] {
+        run_scenario(indexed(Plan::default()), async |world| {
+            let ([.., sydney], client) = (regions(world), &mut world.client());
+            index_ready(world).await?;
+            let query = Query::new("shipments", "by_depot").equals("SYD").equals("held");
+            for row in 0..4 {
+                world.compactors.iter().for_each(|it| it.pause());
+                client.write(sydney, book(row..row + 1, "held")).await.unwrap();
+                let live = world.live_query(&world.plan().indexes[0], query.clone(), watches_first);
+                sleep(millis(300)).await;
+                client.write(sydney, book(row..row + 1, "gone")).await.unwrap();
+                world.compactors.iter().for_each(|it| it.resume());
+                sleep(secs(3)).await;
+                expect(world, secs(10), "the row has left", || live.is_current().is_ok()).await?;
+            }
+            Ok(())
+        });
+    }
 }
 
 #[test]

@@ -32,6 +32,17 @@ impl OwnOp {
             .for_each(|it| add_to(&mut layer, it.op(), &it.write, it.position.log, tide));
         layer
     }
+
+    /// Shows `visit` the [layer](Self::layer) of `ops` as it was after each of their segments.
+    pub fn for_each_layer(ops: &[Self], tide: TideNo, mut visit: impl FnMut(&Row)) {
+        let mut layer = Row::default();
+        for segment in ops.chunk_by(|a, b| a.position == b.position) {
+            segment
+                .iter()
+                .for_each(|it| add_to(&mut layer, it.op(), &it.write, it.position.log, tide));
+            visit(&layer);
+        }
+    }
 }
 
 fn add_to(layer: &mut Row, op: &Op, write: &Write, log: LogId, tide: TideNo) {

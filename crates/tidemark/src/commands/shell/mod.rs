@@ -43,7 +43,9 @@ pub enum Verb {
     #[command(after_help = "Examples, with `replica --index shipments.by_depot=depot,weight`:
   tidemark query shipments by_depot SYD
   tidemark query shipments by_depot SYD --from 100 --to 500 --all | jq -r .key
-  tidemark query shipments by_depot SYD --count")]
+  tidemark query shipments by_depot SYD --count
+  tidemark query shipments by_depot --sum weight --group
+  tidemark query shipments by_depot SYD --live")]
     Query(query::Query),
 
     /// Print the names of the tables

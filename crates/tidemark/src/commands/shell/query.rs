@@ -2,14 +2,16 @@
 
 use anyhow::{Result, ensure};
 use clap::error::ErrorKind;
+use serde::Serialize;
 use serde_json::json;
-use tidemark_client::{Client, Json, Pull};
+use tidemark_client::{Client, Event, Json, LiveQuery, Pull, Row};
 
 use super::print;
 use super::read::{print_answer, print_too_large, warn_if_stale};
 use super::target::{Target, advise};
 use super::write::json_or_string;
 use crate::output::note;
+use crate::process;
 
 #[derive(Debug, clap::Args)]
 #[command(group(clap::ArgGroup::new("totals").multiple(true)))]
@@ -71,6 +73,11 @@ pub struct Query {
     #[arg(long, env = "TIDEMARK_REVERSE")]
     reverse: bool,
 
+    /// Print every row as a change, and then each change to them as it happens
+    // Off because it never ends. It saves repeating the query; see journal/live-queries.md.
+    #[arg(long, env = "TIDEMARK_LIVE", conflicts_with_all = ["after", "all", "totals", "reverse"])]
+    live: bool,
+
     /// How current the answer must be
     #[arg(long, env = "TIDEMARK_PULL", default_value = "recent")]
     pull: Pull,
@@ -95,7 +102,13 @@ impl Query {
         query.after = self.after.map(Into::into);
         query.reverse = self.reverse;
         query = self.sum.iter().fold(query, |query, field| query.sum(field));
-        if self.group {
+        if self.live {
+            let stop = process::shutdown_signal()?;
+            return tokio::select! {
+                () = stop => Ok(()),
+                failure = follow(&client, &query, pull) => failure,
+            };
+        } else if self.group {
             return print_groups(&mut client, query, pull, self.all).await;
         } else if query.sum.is_some() {
             let answer = client.sum(&query, pull).await.map_err(advise)?;
@@ -114,6 +127,33 @@ impl Query {
             page.too_large.iter().try_for_each(|key| print_too_large(&self.table, key))?;
             let Some(next) = page.next else { return Ok(()) };
             (query, pull) = (query.after(&next), pull.for_later_pages());
+        }
+    }
+}
+
+/// Prints the rows of `query` and their changes, in the form of `tidemark watch`.
+async fn follow(client: &Client, query: &tidemark_client::Query, pull: Pull) -> Result<()> {
+    #[derive(Serialize)]
+    struct Printed<'a> {
+        table: &'a str,
+        key: &'a str,
+        row: Option<&'a Row>,
+    }
+    let table = &query.table;
+    let print_row = |key: &str, row: Option<&Row>| print(&Printed { table, key, row });
+    let print_all = |live: &LiveQuery| {
+        live.rows().iter().try_for_each(|(key, row)| print_row(key, Some(row)))?;
+        live.too_large().iter().try_for_each(|key| print_too_large(table, key))
+    };
+    let mut live = client.live_query(query, pull).await.map_err(advise)?;
+    print_all(&live)?;
+    loop {
+        match live.next().await {
+            Ok(Event::Change(change)) => print_row(&change.key, change.row.as_ref())?,
+            Ok(Event::TooLarge(row)) => print_too_large(table, &row.key)?,
+            Ok(_) => print(&json!({"reset": true})).and_then(|()| print_all(&live))?,
+            Err(error) if error.is_transient() => tracing::warn!(%error, "still trying"),
+            Err(error) => return Err(error.into()),
         }
     }
 }
