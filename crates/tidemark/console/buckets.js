@@ -36,6 +36,9 @@ function verdict({ places, spare_places }) {
   if (troubleOf(places[0])) return ["The home lacks files of the snapshot.", true];
   if (places.some(troubleOf)) return ["A mirror is failing, and may lack writes if it is promoted.", true];
   if (places.length === 1) return ["There is one, so none can be lost.", false];
+  if (!places.slice(1).some((place) => place.used)) {
+    return ["This replica uses no mirror, so it cannot tell how they are. Without the home, writes stop.", false];
+  }
   return ["A mirror can be lost. Without the home, writes stop until a mirror is promoted.", false];
 }
 

@@ -6,7 +6,7 @@ import { drawBuckets } from "./buckets.js";
 import { forgetChart } from "./chart.js";
 import { drawFleet } from "./fleet.js";
 import * as metrics from "./metrics.js";
-import { byId, control, count, duration, number, setText, showFact, sleep } from "./page.js";
+import { UNKNOWN, byId, control, count, duration, number, setText, showFact, sleep } from "./page.js";
 import { drawTraffic } from "./traffic.js";
 
 const main = byId("main");
@@ -40,7 +40,11 @@ function showReplica(status, overview) {
   const standsIn = gatherer.role === "replica";
   const gathers = standsIn ? "a replica is standing in" : "joins segments into tides";
   showFact("gatherer", gatherer.name || "nobody", gathers, standsIn);
-  showFact("compactor", snapshot.compactor || "nobody yet", `snapshot at tide ${number(snapshot.tide)}`);
+  // A replica knows only who made the last snapshot. If it or another must gather, no compactor may be left.
+  const made = `snapshot at tide ${number(snapshot.tide)}`;
+  if (standsIn && snapshot.compactor && snapshot.compactor !== gatherer.name) {
+    showFact("compactor", UNKNOWN, `no compactor gathers; ${snapshot.compactor} made the ${made}`, true);
+  } else showFact("compactor", snapshot.compactor || "nobody yet", made);
   drawBuckets(overview, snapshot.bytes, status.name);
   drawFleet(status, overview.logs);
   showIndexes(status.indexes);

@@ -3,6 +3,8 @@
 import { UNKNOWN, duration, sum } from "./page.js";
 
 const WINDOW_MS = 15_000;
+/** A quantile in a wider bucket is given as its bounds, since interpolation could be far off. */
+const MAX_BUCKET_SECONDS = 2;
 
 /** @typedef {{at: number, values: Map<string, number>}} Scrape */
 /** @typedef {(labels: Record<string, string>) => boolean} Filter */
@@ -62,6 +64,7 @@ export function quantile(name, share, filter = () => true) {
   let [lower, below] = [0, 0];
   for (const [upper, series] of [...byBound].filter(([it]) => isFinite(it)).sort(([a], [b]) => a - b)) {
     const upTo = sum(series.map(({ rate }) => rate));
+    if (upTo >= wanted && upper - lower > MAX_BUCKET_SECONDS) return `${lower} s to ${duration(1000 * upper)}`;
     if (upTo >= wanted) return duration(1000 * (lower + ((upper - lower) * (wanted - below)) / (upTo - below)));
     [lower, below] = [upper, upTo];
   }

@@ -1,4 +1,4 @@
-// One page of a query of an index. No watch follows a query, so it is repeated.
+// One page of a query of an index. A live query has no order and no pages, so this is repeated.
 
 import * as api from "./api.js";
 import { count, setText, sleep } from "./page.js";

@@ -7,6 +7,7 @@ import { PAGE_SIZE, drawSheet, rowsOf, tooLarge } from "./sheet.js";
 /** How often a page that is part of a larger table is read again, to see if its edges have moved. */
 const RESCAN_MS = 5000;
 const REDRAW_MS = 100;
+const NOT_CURRENT = ["bucket_unreachable", "not_ready"];
 
 const utf8 = new TextEncoder();
 
@@ -75,8 +76,15 @@ class LivePage {
  */
 export async function followScan({ table, prefix }, after, setNext, signal) {
   const read = () => api.scan(table, { prefix, after, limit: String(PAGE_SIZE) }, signal);
-  const watched = narrowest(prefix, await read());
-  const events = await api.watch(table, watched, signal);
+  const first = await read();
+  const watched = narrowest(prefix, first);
+  const events = await api.watch(table, watched, signal).catch((error) => {
+    // A replica that is cut off refuses a watch, and still has its rows.
+    if (!(error instanceof api.Problem && NOT_CURRENT.includes(error.code))) throw error;
+    new LivePage(first, after).draw(table);
+    setNext(first.next);
+    throw new api.Problem({ code: error.code, detail: "This replica is not current, so these rows may be out of date." });
+  });
   // Read again now that the watch has begun, so that no change can fall between the two.
   const page = new LivePage(await read(), after);
   setText("live", "Changes appear as this replica learns of them.", false);

@@ -106,6 +106,8 @@ def test_it_warns_of_a_mirror_that_is_lost(page, tmp_path):
         expect(page.locator("#spare")).to_contain_text("A mirror can be lost")
         os.kill(members["store-london"].pid, signal.SIGKILL)
         expect(page.locator("#spare.warning")).to_contain_text("A mirror is failing")
+        page.goto(members["replica-0"].url)
+        expect(page.locator("#spare")).to_contain_text("cannot tell how they are")
 
 
 def test_among_a_thousand_replicas_it_names_those_that_are_behind(page, members):

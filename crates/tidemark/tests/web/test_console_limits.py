@@ -104,3 +104,43 @@ def test_a_replica_that_is_cut_off_says_what_it_does_not_know(page, tmp_path):
         cluster.heal()
         expect(lags).to_have_text([re.compile(r"^[\d,]+ ms$")] * 2)
         expect(page.locator("#live")).to_have_text("1 row in all.")
+
+
+def test_a_replica_that_is_cut_off_shows_the_rows_that_it_has(page, tmp_path):
+    with running_cluster(tmp_path, replicas=1, flags=INDEX_FLAGS) as cluster:
+        write(cluster.members["replica-0"], op("set", "S1", "status", value="booked"))
+        page.goto(cluster.urls[0] + "/#table=none")
+        cluster.cut(0)
+        expect(page.locator("#fleet-note")).to_be_visible()
+        page.goto(cluster.urls[0] + "/#table=shipments")
+        expect(page.locator("#live.warning")).to_contain_text("may be out of date")
+        page.reload()
+        expect(page.locator("#live.warning")).to_contain_text("may be out of date")
+        expect(page.locator("#rows")).to_contain_text("booked")
+        cluster.heal()
+        expect(page.locator("#live")).to_contain_text("Changes appear")
+
+
+def test_a_dead_compactor_is_not_said_to_be_compacting(page, tmp_path):
+    with running_cluster(tmp_path, replicas=1) as cluster:
+        write(cluster.members["replica-0"], op("set", "S1", "status", value="booked"))
+        page.goto(cluster.urls[0])
+        expect(page.locator("#compactor")).to_have_text(re.compile(r"compactor-\d"))
+        for name in "compactor-0", "compactor-1":
+            cluster.members[name].kill()
+        expect(page.locator("#gatherer")).to_have_text("replica-0")
+        expect(page.locator("#compactor")).not_to_contain_text("compactor-")
+
+
+def test_a_time_that_is_known_only_roughly_is_shown_as_a_range(page, members):
+    def scrape(route):
+        writes = page.evaluate("performance.now()")
+        counts = {'_count{from_region="london"}': writes}
+        for bound, share in {"30": 0, "120": 1, "+Inf": 1}.items():
+            counts[f'_bucket{{from_region="london",le="{bound}"}}'] = share * writes
+        route.fulfill(body="".join(f"tidemark_visible_seconds{it} {counts[it]}\n" for it in counts))
+
+    page.route("**/metrics", scrape)
+    page.goto(members["replica-0"].url)
+    expect(page.locator("#visible")).to_have_text("30 s to 2 min")
+    page.unroute_all(behavior="ignoreErrors")

@@ -94,13 +94,19 @@ fn values_of(row: &RowValue, fields: &[Text]) -> Option<Vec<Sorted>> {
     fields.iter().map(|field| row.registers.get(field).map(Sorted::of)).collect()
 }
 
-/// It adds floats, so the workload's numbers must be exact as such.
 fn totals_of(rows: &[RowValue], query: &Query) -> Totals {
     let mut totals = Totals { count: rows.len() as u64, ..Totals::default() };
     for field in query.sum.iter().flatten() {
-        let number = |row: &RowValue| row.registers[field].as_str().parse::<f64>().ok();
-        let sum = rows.iter().filter_map(number).fold(0.0, |sum, it| sum + it);
-        let sum = serde_json::from_str(&sum.to_string()).expect("it is a number");
+        let number = |row: &RowValue| thousandths(&row.registers[field]);
+        let sum: i128 = rows.iter().filter_map(number).sum();
+        let sum = format!(
+            "{}{}.{:03}",
+            if sum < 0 { "-" } else { "" },
+            sum.abs() / 1000,
+            sum.abs() % 1000
+        );
+        let sum = sum.trim_end_matches('0').trim_end_matches('.');
+        let sum = serde_json::from_str(sum).expect("it is a number");
         totals.sums.insert(field.to_string(), sum);
         totals.skipped.insert(
             field.to_string(),
@@ -108,6 +114,12 @@ fn totals_of(rows: &[RowValue], query: &Query) -> Totals {
         );
     }
     totals
+}
+
+/// Workloads write integers, and short numbers with up to three decimals.
+fn thousandths(value: &Json) -> Option<i128> {
+    let of_float = || value.as_str().parse().ok().map(|it: f64| (1000.0 * it).round() as i128);
+    value.as_str().parse().ok().map(|it: i128| 1000 * it).or_else(of_float)
 }
 
 /// Whether two values are equal, however each is written.

@@ -1,6 +1,6 @@
 //! Random runs with secondary indexes: clients that write values of every type, and query them.
 
-use tidemark_crdt::{Change, DEADLINE_FIELD, Json, Op, RowKey};
+use tidemark_crdt::{Change, Json, Op, RowKey};
 use tidemark_replica::{Error, Hold, IndexDefinition, Pull, Query, RangeScan, Scan};
 use tokio::time::sleep;
 
@@ -120,9 +120,7 @@ impl User {
         (index, query): (&IndexDefinition, Query),
         mut pull: Pull,
     ) -> Result<(), Error> {
-        // The oracle adds floats, which are exact for the values above but not for a deadline.
-        let fields =
-            index.fields().iter().filter(|it| *it != DEADLINE_FIELD && self.rng.chance(0.6));
+        let fields = index.fields().iter().filter(|_| self.rng.chance(0.6));
         let query = fields.fold(query, |query, field| query.sum(field));
         if query.equals.len() == index.fields().len() || self.rng.chance(0.4) {
             return self.client.sum(node, (index, query), pull).await.map(drop);
