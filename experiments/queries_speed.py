@@ -164,7 +164,10 @@ def idle(cluster: Cluster, options: argparse.Namespace) -> None:
         return stream
 
     measure("no watch")
-    targets = {"watches": "prefix=W{}-idle", "live queries": f"index={INDEX}&equals={quote('[')}{{}}]"}
+    targets = {
+        "watches": "prefix=W{}-idle",
+        "live queries": f"index={INDEX}&equals={quote('[')}{{}}]",
+    }
     for name, target in list(targets.items())[: 1 if options.no_live else 2]:
         streams = [connect(target.format(number)) for number in range(options.watches)]
         measure(f"{options.watches} {name}")

@@ -46,7 +46,9 @@ def test_rows_are_reversed_added_up_and_grouped(cluster: Cluster, connect: type[
     loads = {"A": ("SYD", 0.1), "B": ("SYD", 0.2), "C": ("SYD", "n/a"), "D": ("LHR", long)}
     loads |= {"E": ("LHR", 2**70), "F": ("JFK", 2**70 + 1)}
     for key, (depot, kg) in loads.items():
-        db.write([RowId("shipments", key).set("depot", depot), RowId("shipments", key).set("kg", kg)])
+        db.write(
+            [RowId("shipments", key).set("depot", depot), RowId("shipments", key).set("kg", kg)]
+        )
 
     backward = db.query("shipments", "heavy", reverse=True, page_size=4)
     assert "".join(row.key for row in backward) == "CBAEDF"

@@ -14,7 +14,21 @@ from ._calls import Call, KeyRange, Query
 from ._fleet import Background, Fleet, Plan, Reply
 from ._http import Request, TransportError, Trust, tls_context
 from ._live import LiveCursor, LiveRows
-from ._model import Answer, Condition, Digest, Event, Fields, Groups, Op, Page, Pull, Row, RowId, Saved, Totals
+from ._model import (
+    Answer,
+    Condition,
+    Digest,
+    Event,
+    Fields,
+    Groups,
+    Op,
+    Page,
+    Pull,
+    Row,
+    RowId,
+    Saved,
+    Totals,
+)
 from ._process import PerProcess
 from ._rows import AsyncRows
 from ._session import Session

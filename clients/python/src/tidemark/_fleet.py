@@ -266,7 +266,11 @@ class Fleet:
             is_behind_batch = call.is_batch and failure.code == "behind_session"
             if failure.lacks_index:
                 without_index.add(index)
-            if is_behind_batch or len(without_index) == count or not (error.is_transient or is_misdated):
+            if (
+                is_behind_batch
+                or len(without_index) == count
+                or not (error.is_transient or is_misdated)
+            ):
                 raise error
             yield from self._avoid_if_at_fault(index, failure, deadline)
 
