@@ -4,8 +4,8 @@
     TIDEMARK_BINARY=target/release/tidemark experiments/queries_speed.py totals [--rows 1000000]
     TIDEMARK_BINARY=target/release/tidemark experiments/queries_speed.py idle [--watches 5000]
 
-`totals` needs `scripts/build-typescript`, and the example `driver` in the same profile. It checks
-every answer. Both print the CPU time of the replica, which a busy machine disturbs less.
+Run it in a Python that has the client installed. `totals` needs `scripts/build-typescript`, and the
+example `driver` in the same profile. It checks every answer. Both print the replica's CPU time.
 """
 
 import argparse
@@ -29,8 +29,8 @@ from pathlib import Path
 from typing import Any
 from urllib.parse import quote
 
-ROOT = Path(__file__).parents[1]
-sys.path[:0] = [str(ROOT / it) for it in ("testing/python", "clients/python/src", "clients/tests")]
+sys.path.insert(0, str(Path(__file__).parents[1] / "testing/python"))
+sys.path.insert(0, str(Path(__file__).parents[1] / "clients/tests"))
 from cluster import PROGRAM, Cluster, send
 from remote import Driver
 

@@ -2,7 +2,17 @@
 
 import { type Json, stringifyJson } from "./json.js";
 import { Row, RowId, type Version } from "./model.js";
-import type { Answer, Digest, Fields, Groups, Op, Page, Saved, Totals, WatchEvent } from "./model.js";
+import type {
+  Answer,
+  Digest,
+  Fields,
+  Groups,
+  Op,
+  Page,
+  Saved,
+  Totals,
+  WatchEvent,
+} from "./model.js";
 import type * as options from "./options.js";
 import { complete, NO_VECTOR, type SentVersion } from "./vectors.js";
 

@@ -5,7 +5,18 @@ import * as calls from "./calls.js";
 import { Fleet } from "./fleet.js";
 import type { Json } from "./json.js";
 import { LiveQuery } from "./live-query.js";
-import type { Answer, Digest, Fields, Groups, Op, Page, Row, RowId, Saved, Totals } from "./model.js";
+import type {
+  Answer,
+  Digest,
+  Fields,
+  Groups,
+  Op,
+  Page,
+  Row,
+  RowId,
+  Saved,
+  Totals,
+} from "./model.js";
 import type * as options from "./options.js";
 import { allRows, type Rows } from "./rows.js";
 import { Session } from "./session.js";

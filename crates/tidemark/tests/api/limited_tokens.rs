@@ -69,6 +69,7 @@ fn requests() -> Vec<(&'static str, String, Value, bool)> {
             json!({"table": table, "index": "f", "prefix": format!("{key}1")}),
             may,
         );
+        add("watch", &format!("tables/{table}/watch?index=f&prefix={key}1"), Value::Null, may);
         let count = json!({"op": "incr", "table": "t", "key": "acme/2", "field": "n", "by": 1});
         for if_exists in [false, true] {
             let ops = [count.clone(), set_in(table, key)];
@@ -87,7 +88,6 @@ fn requests() -> Vec<(&'static str, String, Value, bool)> {
             ("scan", "rows?prefix=acme/&reverse=true&before="),
             ("watch", "watch?prefix="),
             ("watch", "watch?rows=false&prefix="),
-            ("watch", "watch?index=f&prefix="),
         ] {
             add(call, &format!("tables/{table}/{rest}{key}"), Value::Null, may);
         }
