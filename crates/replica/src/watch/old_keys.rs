@@ -178,6 +178,11 @@ impl OldKeys {
             .min(header.tide)
             .min(span.after + MAX_TIDES_PER_ROUND);
         let id = |tide| TideId { term: header.term_of(tide).expect("the lineage has it"), tide };
+        // If the tides are gone, each watch would take every fetch to learn that, one after another.
+        let has_rivals = self.rounds.available_permits() + 1 < MAX_ROUNDS;
+        if has_rivals && let Err(Error::Gone(_)) = self.list_of(shared, id(span.after + 1)).await {
+            return Ok(None);
+        }
         let reads = stream::iter(span.after + 1..=last).map(|tide| self.list_of(shared, id(tide)));
         let mut reads = pin!(reads.buffered(MAX_FETCHES));
         let (mut lists, mut size, mut upto) = (Vec::new(), 0, span.after);
