@@ -106,6 +106,10 @@ def test_it_warns_of_a_mirror_that_is_lost(page, tmp_path):
         expect(page.locator("#spare")).to_contain_text("A mirror can be lost")
         os.kill(members["store-london"].pid, signal.SIGKILL)
         expect(page.locator("#spare.warning")).to_contain_text("A mirror is failing")
+
+
+def test_a_replica_beside_the_home_does_not_vouch_for_the_mirrors(page, tmp_path):
+    with running_dev(tmp_path) as members:
         page.goto(members["replica-0"].url)
         expect(page.locator("#spare")).to_contain_text("cannot tell how they are")
 
