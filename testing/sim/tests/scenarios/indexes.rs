@@ -2,7 +2,7 @@
 
 use parking_lot::Mutex;
 use tidemark_crdt::{Change, DEADLINE_FIELD, Json, Op, RowKey};
-use tidemark_replica::{Error, IndexState, IndexStatus, Pull, Query, RangeScan, Scan};
+use tidemark_replica::{Error, Hold, IndexState, IndexStatus, Pull, Query, RangeScan, Scan};
 use tidemark_sim::{Client, Cut, Kind, Level, Plan, Tally, Violation, World, large_write};
 use tokio::time::sleep;
 
@@ -135,20 +135,28 @@ fn own_writes_are_found_while_cut_off_until_a_concurrent_delete_overrules_them()
 /// Both writes are in one tide, so no tide leaves the row in the state that the query has found.
 #[test]
 fn a_live_query_takes_back_a_row_that_only_own_writes_have_shown() {
-    for watches_first in [true, false] {
-        run_scenario(indexed(Plan::default()), async |world| {
+    for is_killed in [false, true] {
+        let mut plan = indexed(Plan::default());
+        (plan.replicas[1].hold, plan.replicas[1].disk) = (Hold::All, plan.replicas[2].disk);
+        run_scenario(plan, async |world| {
             let ([.., sydney], client) = (regions(world), &mut world.client());
-            index_ready(world).await?;
             let query = Query::new("shipments", "by_depot").equals("SYD").equals("held");
-            for row in 0..4 {
+            for row in 0..3 {
+                index_ready(world).await?;
                 world.compactors.iter().for_each(|it| it.pause());
                 client.write(sydney, book(row..row + 1, "held")).await.unwrap();
-                let live = world.live_query(&world.plan().indexes[0], query.clone(), watches_first);
-                sleep(millis(300)).await;
+                let follow =
+                    |n| world.live_query(&world.plan().indexes[0], query.clone(), n % 2 == 0);
+                let screens = Vec::from_iter((0..20).map(follow));
+                sleep(millis(100)).await;
                 client.write(sydney, book(row..row + 1, "gone")).await.unwrap();
+                if is_killed {
+                    sydney.kill();
+                }
                 world.compactors.iter().for_each(|it| it.resume());
-                sleep(secs(3)).await;
-                expect(world, secs(10), "the row has left", || live.is_current().is_ok()).await?;
+                let are_current = || screens.iter().all(|it| it.is_current().is_ok());
+                expect(world, secs(15), "the row has left", are_current).await?;
+                sydney.start();
             }
             Ok(())
         });
