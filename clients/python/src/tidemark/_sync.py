@@ -12,7 +12,22 @@ from ._admission import Admission
 from ._calls import Call, KeyRange, Query
 from ._fleet import Background, Fleet, Plan, Reply
 from ._http import Request, TransportError, Trust, tls_context
-from ._model import Answer, Condition, Digest, Event, Fields, Op, Page, Pull, Row, RowId, Saved
+from ._live import LiveCursor, LiveRows
+from ._model import (
+    Answer,
+    Condition,
+    Digest,
+    Event,
+    Fields,
+    Groups,
+    Op,
+    Page,
+    Pull,
+    Row,
+    RowId,
+    Saved,
+    Totals,
+)
 from ._process import PerProcess, current_process
 from ._rows import Rows
 from ._session import Session
@@ -172,6 +187,7 @@ class Client:
         from_: object = None,
         to: object = None,
         prefix: str = "",
+        reverse: bool = False,
         after: str | None = None,
         limit: int = 100,
         pull: Pull = "recent",
@@ -181,7 +197,7 @@ class Client:
         `equals` fixes the index's leading fields. `from_` (inclusive) and `to` (exclusive) bound
         the next field, and `prefix` the keys. The client finds a replica that has the index.
         """
-        query = Query(table, index, equals, from_, to, prefix)
+        query = Query(table, index, equals, from_, to, prefix, reverse)
         return self._call(_calls.query_page(query, after, limit, pull))
 
     def query(
@@ -193,6 +209,7 @@ class Client:
         from_: object = None,
         to: object = None,
         prefix: str = "",
+        reverse: bool = False,
         after: str | None = None,
         page_size: int = 500,
         pull: Pull = "recent",
@@ -202,7 +219,7 @@ class Client:
 
         A row whose indexed values change between two pages may come twice, or not at all.
         """
-        query = Query(table, index, equals, from_, to, prefix)
+        query = Query(table, index, equals, from_, to, prefix, reverse)
         return Rows(self._call, _calls.query(query, after, page_size, pull), on_too_large)
 
     def count(
@@ -219,6 +236,44 @@ class Client:
         """How many rows `query` would find, at one version."""
         query = Query(table, index, equals, from_, to, prefix)
         return self._call(_calls.count(query, pull))
+
+    def sum(
+        self,
+        table: str,
+        index: str,
+        equals: Sequence[object] = (),
+        *,
+        fields: Sequence[str],
+        from_: object = None,
+        to: object = None,
+        prefix: str = "",
+        pull: Pull = "recent",
+    ) -> Answer[Totals]:
+        """How many rows `query` would find, and the exact sums of these `fields` of the index."""
+        query = Query(table, index, equals, from_, to, prefix)
+        return self._call(_calls.totals(query, fields, pull))
+
+    def groups(
+        self,
+        table: str,
+        index: str,
+        equals: Sequence[object] = (),
+        *,
+        sum: Sequence[str] = (),
+        from_: object = None,
+        to: object = None,
+        prefix: str = "",
+        reverse: bool = False,
+        after: str | None = None,
+        limit: int = 100,
+        pull: Pull = "recent",
+    ) -> Answer[Groups]:
+        """Up to `limit` groups, one for each value of the first field that `equals` leaves open.
+
+        Each has its number of rows, and the exact sums of the index's fields `sum`.
+        """
+        query = Query(table, index, equals, from_, to, prefix, reverse)
+        return self._call(_calls.groups(query, sum, after, limit, pull))
 
     def tables(self, *, pull: Pull = "recent") -> Answer[list[str]]:
         """The names of the tables that have any row, in order."""
@@ -248,13 +303,26 @@ class Client:
         With `shard=(i, n)`, only the keys in share `i` of `n` disjoint ones come, for `i` from 0.
         """
         cursor = WatchCursor(self._fleet, self._session, table, prefix, bookmark, rows, shard)
-        watch = Watch(self._http, cursor)
-        try:
-            while not watch._cursor.has_started():
-                watch._receive()
+        with Watch(self._http, cursor)._started() as watch:
             yield watch
-        finally:
-            watch._close()
+
+    @contextmanager
+    def live_query(
+        self,
+        table: str,
+        index: str,
+        equals: Sequence[object] = (),
+        *,
+        from_: object = None,
+        to: object = None,
+        prefix: str = "",
+        pull: Pull = "recent",
+    ) -> Iterator["LiveQuery"]:
+        """Reads every row that `query` would find, and then follows them until the block ends."""
+        query = Query(table, index, equals, from_, to, prefix)
+        cursor = LiveCursor(self._fleet, self._session, query, pull)
+        with LiveQuery(self._http, cursor)._started() as live:
+            yield live
 
     def close(self) -> None:
         """Closes the connections, unless this is a `session()` that only borrows them."""
@@ -271,12 +339,8 @@ class Client:
         return _execute(self._http.get(), self._fleet.plan(call, self._session))
 
 
-class Watch:
-    """An endless iterator of events. It fails over when its replica fails, and misses nothing.
-
-    It raises `ReadFailed` when no replica has taken it for `retry_for`. Iterating again goes on
-    from the same place.
-    """
+class _Events:
+    """The connection of a watch or a live query, and the iteration over its events."""
 
     def __init__(self, http: PerProcess[Transport], cursor: WatchCursor) -> None:
         self._http = http
@@ -284,11 +348,14 @@ class Watch:
         self._is_intact = False
         self._connect()
 
-    @property
-    def bookmark(self) -> str:
-        """Where another watch can go on after the last event, or from the start of this one."""
-        assert self._cursor.bookmark is not None
-        return self._cursor.bookmark
+    @contextmanager
+    def _started(self) -> Iterator[Self]:
+        try:
+            while not self._cursor.has_started():
+                self._receive()
+            yield self
+        finally:
+            self._close()
 
     def __iter__(self) -> Self:
         return self
@@ -303,7 +370,7 @@ class Watch:
         if self._cursor.must_read_again():
             _execute(self._http.get(), self._cursor.read_again())
             return
-        if self._process != current_process() or not self._is_intact:
+        if self._process != current_process() or not self._is_intact or self._cursor.must_restart:
             self._close()
             self._connect()
         try:
@@ -324,6 +391,35 @@ class Watch:
     def _connect(self) -> None:
         self._stream = cast(Connection, _execute(self._http.get(), self._cursor.connect()))
         self._process, self._is_intact = current_process(), True
+
+
+class Watch(_Events):
+    """An endless iterator of events. It fails over when its replica fails, and misses nothing.
+
+    It raises `ReadFailed` when no replica has taken it for `retry_for`. Iterating again goes on
+    from the same place.
+    """
+
+    @property
+    def bookmark(self) -> str:
+        """Where another watch can go on after the last event, or from the start of this one."""
+        assert self._cursor.bookmark is not None
+        return self._cursor.bookmark
+
+
+class LiveQuery(_Events, LiveRows):
+    """The `rows` that match a query, and an endless iterator of the changes to them.
+
+    A `Change` without a row means that the row no longer matches. After a `Reset` all rows have
+    been read again. It fails over as a `Watch` does.
+
+    The client's later calls see all that it has shown. But it may be behind those calls, and show
+    the client's own write only a tide later.
+    """
+
+    def __init__(self, http: PerProcess[Transport], cursor: LiveCursor) -> None:
+        self._live = cursor
+        super().__init__(http, cursor)
 
 
 def _execute(http: Transport, plan: Plan[T]) -> T:

@@ -69,6 +69,7 @@ fn requests() -> Vec<(&'static str, String, Value, bool)> {
             json!({"table": table, "index": "f", "prefix": format!("{key}1")}),
             may,
         );
+        add("watch", &format!("tables/{table}/watch?index=f&prefix={key}1"), Value::Null, may);
         let count = json!({"op": "incr", "table": "t", "key": "acme/2", "field": "n", "by": 1});
         for if_exists in [false, true] {
             let ops = [count.clone(), set_in(table, key)];
@@ -165,7 +166,16 @@ async fn a_search_finds_counts_and_points_to_only_the_own_rows() {
         asked["index"] = "f".into();
         let mut count = asked.clone();
         count["count"] = true.into();
-        assert_eq!(query(&acme, count).await.ok()["count"], own.len(), "{asked}");
+        assert_eq!(query(&acme, count.clone()).await.ok()["count"], own.len(), "{asked}");
+        (count["sum"], count["reverse"]) = (json!(["f"]), true.into());
+        let sum = query(&acme, count.clone()).await.ok()["sums"]["f"].take();
+        assert_eq!(sum, usize::from(own.contains(&"acme/1")), "{asked}");
+        if asked["equals"].is_null() {
+            count["group"] = true.into();
+            let groups = query(&acme, count).await.ok()["groups"].take();
+            let counts = Vec::from_iter(groups.as_array().unwrap().iter().map(|it| &it["count"]));
+            assert_eq!(counts, vec![1; own.len()], "{asked}");
+        }
         let fitting_cursor = asked["equals"].is_null().then(|| foreign_cursor.clone());
         for start in fitting_cursor.into_iter().chain([Value::Null]) {
             let mut found = Vec::new();
@@ -184,6 +194,10 @@ async fn a_search_finds_counts_and_points_to_only_the_own_rows() {
             assert_eq!(found, own, "{asked}");
         }
     }
+    let mut live = Listener::start(&acme, "index=f&from=2&to=3").await;
+    root.write(&["a-globex", "acme/1", "globex/1"].map(|key| set(key, 2))).await.ok();
+    assert_eq!(live.change(|_| true).await["key"], "acme/1");
+
     let missing = query(&acme, json!({"index": "other"})).await;
     assert!(!missing.problem(503, "unavailable").to_string().contains("--index"));
 
