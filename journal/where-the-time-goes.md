@@ -105,6 +105,26 @@ US-East was killed with its bucket for 17 s, with 12 writers on `cloud`. **The l
 
 Replicas that had become ready fell behind again, while the others caught up. Their hosts took up to 49% then, and all catching up passes the fronts, so the setting has a part in this.
 
+## Other traffic
+
+This is `79223a66` with one bucket on `cloud`, 300 replicas and the full rates, one run each. The traces have 10 million rows (`results` has 2 million), and last 20 s with no warm-up.
+The target is a visible p99 of 1,000 and no failure. **Only `return` met it.** No write was lost, and no checked answer was wrong.
+
+| | Half of the replicas | The last | Failed attempts | A replica's cores | Its downloads, MiB a second | GETs of files a second | Dollars |
+|---|---|---|--:|--:|--:|--:|--:|
+| `return` | 453 / 582 | 565 / 954 | None | 0.11 | 1.2 | 11,500 | 1.05 |
+| `cold-start` | 489 / 655 | 623 / 1,278 | None | 0.13 | 1.3 | 17,900 | 1.23 |
+| `cache` | 565 / 901 | 934 / 2,056 | None | 0.13 | 2.4 | 13,200 | 1.34 |
+| `jobs` | 541 / 1,065 | 5,014 / 8,520 | 55,115 | 0.22 | 6.6 | 28,900 | 2.27 |
+| `social` | 655 / 11,076 | 15,729 / 25,035 | 962,646 | 0.23 | 4.7 | 50,400 | 2.21 |
+| `results` | 6,980 / 31,457 | 35,127 / 47,186 | 2.5 million | 0.17 | 15.6 | 33,500 | 5.54 |
+
+- **`cold-start`** was over the target only in its first two seconds, in Sydney. **`cache`** was last on two machines whose hosts took 66 and 67%.
+- **`jobs`, `social` and `results` are limited by cold reads.** Half to 95% of their reads were cold, since each of 300 replicas fills a cache of its own. In `social` that is more than one GET for each read that was served.
+- **Those three also overloaded the setting, so they do not show the engine's own limit.** With one bucket, only the eight machines of US-East have a front. Those that we looked at sent 150 MB a second in `social`, and 300 to 370 in `results`.
+  `results` needs 24 MB a second for each replica, which is 900 for each front. In `jobs` and `social`, one or two machines in Sydney were last for nearly every write.
+- They do show that **a replica whose cold reads fill its path to the store also stops following the tides,** and then refuses writes as `not_ready`: 33 replicas in `jobs`, and 50 in `social`. We did not separate the path from the machines' CPU.
+
 ## What went wrong
 
 - **15 machines were too few on these hosts.** They were 62% busy on average and 87% at worst, counting what the hosts took. With 12 writers, the visible time was 504 / 1,319 on `express` and 709 / 1,237 on `cloud`.
