@@ -44,7 +44,7 @@ pub fn report(outcomes: &[Outcome]) {
     for region in Region::ALL {
         let calls = Vec::from_iter(outcomes.iter().filter(|it| it.0 == region));
         if !calls.is_empty() {
-            let [p50, p99] = percentiles(calls.iter().map(|it| it.1));
+            let [p50, p99] = percentiles(calls.iter().map(|it| it.1), [50, 99]);
             let saved = 100.0 * calls.iter().filter(|it| it.2).count() as f64 / calls.len() as f64;
             println!("{region}: {} conditional, {p50} / {p99} ms, {saved:.1}% saved", calls.len());
         }
