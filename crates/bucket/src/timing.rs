@@ -19,7 +19,7 @@ pub const EVIDENCE_WINDOW: u64 = 32;
 
 // The schedule of tides.
 
-/// The tide gap of a small fleet.
+/// The tide gap of a small fleet, unless its writes [pay](crate::budget) for a shorter one.
 pub const MIN_TIDE_GAP: Duration = Duration::from_millis(50);
 /// The tide gap of a large fleet. Every replica fetches every tide, so a longer gap saves GETs.
 pub const MAX_TIDE_GAP: Duration = Duration::from_millis(100);
@@ -166,7 +166,7 @@ mod tests {
 
     #[test]
     fn a_far_gatherer_can_store_a_tide_at_every_tick() {
-        assert!(MIN_TIDE_GAP * MAX_TIDES_IN_FLIGHT as u32 > FAR_ROUND_TRIP);
+        assert!(crate::budget::MIN_GAP * MAX_TIDES_IN_FLIGHT as u32 > FAR_ROUND_TRIP);
     }
 
     #[test]

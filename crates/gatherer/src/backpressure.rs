@@ -8,7 +8,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidemark_bucket::format::SendTiming;
-use tidemark_bucket::timing::{MAX_STRETCHED_GAP, OVERLOADED_GAP, THROTTLED_START_GAP};
+use tidemark_bucket::timing::{
+    MAX_STRETCHED_GAP, MIN_TIDE_GAP, OVERLOADED_GAP, THROTTLED_START_GAP,
+};
 use tidemark_crdt::LogId;
 use tokio::time::Instant;
 
@@ -19,7 +21,8 @@ const REPORT_TTL: Duration = Duration::from_secs(1);
 const SHORT_OF_CPU_ONE_IN: usize = 8;
 /// While CPU is short, the gap doubles once in each such interval.
 const STRETCH_INTERVAL: Duration = Duration::from_millis(400);
-/// A shortage of CPU stretches the gap to at most this many times the usual gap.
+/// A shortage of CPU stretches the gap to at most this many times the usual gap, or the one of
+/// a small fleet if that is longer.
 const MAX_CPU_STRETCH: u32 = 4;
 /// The gap is halved after this long without a shortage.
 const RELAX_INTERVAL: Duration = Duration::from_millis(1500);
@@ -119,7 +122,7 @@ impl Backpressure {
         self.reports.retain(|_, (_, arrived)| now - *arrived < REPORT_TTL);
         let count = |flag| self.reports.values().filter(|(flags, _)| flags & flag != 0).count();
         let mut gap = if self.cause == 0 { usual } else { self.stretched_gap };
-        let max_for_cpu = MAX_CPU_STRETCH * usual;
+        let max_for_cpu = MAX_CPU_STRETCH * usual.max(MIN_TIDE_GAP);
         let max_short_of_cpu = (live_logs / SHORT_OF_CPU_ONE_IN).max(1);
         // A store's shortage reaches all its clients. A failing proxy or endpoint reaches only
         // some, and slowing the others would not help them.

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tidemark_bucket::LatencyWindow;
+use tidemark_bucket::budget::{self, WriteRate, writes_per_burst_get, writes_per_tide};
 use tidemark_bucket::format::SendTiming;
 use tidemark_bucket::timing::{
     HEARTBEAT_TIDE_INTERVAL, IDLE_PROBE_INTERVAL, MAX_FIXED_TIDE_GAP, MAX_TIDE_GAP, MIN_TIDE_GAP,
@@ -30,9 +31,14 @@ const WARM_UP_TIME: Duration = Duration::from_millis(500);
 const MAX_JITTER: Duration = Duration::from_millis(120);
 
 /// Every replica fetches every tide, so a larger fleet gets fewer: about 4,500 GETs a second in
-/// all.
-pub fn gap_for(live_logs: usize) -> Duration {
+/// all, unless its writes pay for more.
+pub(crate) fn longest_gap(live_logs: usize) -> Duration {
     Duration::from_millis(10 * live_logs.div_ceil(45) as u64).clamp(MIN_TIDE_GAP, MAX_TIDE_GAP)
+}
+
+/// The tide gap of a healthy fleet of so many `replicas`, which takes `per_second` writes.
+pub fn gap_for(replicas: usize, per_second: f64) -> Duration {
+    budget::gap_for(writes_per_tide(replicas), per_second, longest_gap(replicas))
 }
 
 /// Tides are cut only at regular ticks, so that readers can time their probes.
@@ -40,6 +46,7 @@ pub(crate) struct TideSchedule {
     origin: Instant,
     fixed_gap: Option<Duration>,
     gap: Duration,
+    rate: WriteRate,
     next_tick: Instant,
     last_tide: Option<Instant>,
     last_activity: Instant,
@@ -56,11 +63,12 @@ impl TideSchedule {
     /// Continues from a gatherer whose last tide had the send timing `last`.
     pub fn new(fixed_gap: Option<Duration>, last: SendTiming) -> Self {
         let fixed_gap = fixed_gap.map(|gap| gap.min(MAX_FIXED_TIDE_GAP));
-        let (now, gap) = (Instant::now(), fixed_gap.unwrap_or(gap_for(0)));
+        let (now, gap) = (Instant::now(), fixed_gap.unwrap_or(longest_gap(0)));
         Self {
             origin: now,
             fixed_gap,
             gap,
+            rate: WriteRate::new(now),
             next_tick: now,
             last_tide: None,
             last_activity: now,
@@ -86,10 +94,20 @@ impl TideSchedule {
     pub fn step(&mut self, live_logs: usize) -> Instant {
         let missed = self.next_tick.elapsed().div_duration_f64(self.gap) as u32;
         let current = self.next_tick + self.gap * missed;
-        let usual = self.fixed_gap.unwrap_or(gap_for(live_logs));
+        self.rate.count(current, 0);
+        let paid_for = self.rate.gap_for(writes_per_tide(live_logs), longest_gap(live_logs));
+        // The writes of a backlog pay for nothing, since more tides would not carry them sooner.
+        let is_backlog = self.backpressure.are_tides_large;
+        let usual = if is_backlog { longest_gap(live_logs) } else { paid_for };
+        let usual = self.fixed_gap.unwrap_or(usual);
         self.gap = self.backpressure.update(current, usual, live_logs);
         self.next_tick = current + self.gap;
         current
+    }
+
+    /// How many writes pay for one GET of a burst for a segment, unless something is short.
+    pub fn burst_price(&self) -> Option<usize> {
+        (self.backpressure.cause() == 0).then(|| writes_per_burst_get(self.rate.per_second()))
     }
 
     /// Makes the next tick follow `tick` within `max`.
@@ -130,10 +148,11 @@ impl TideSchedule {
         }
     }
 
-    /// Records that a tide is sent at `tick`, and returns its send timing.
-    pub fn send_timing(&mut self, tick: Instant, has_writes: bool) -> SendTiming {
+    /// Records that a tide with so many `writes` is sent at `tick`, and returns its send timing.
+    pub fn send_timing(&mut self, tick: Instant, writes: usize) -> SendTiming {
         self.last_tide = Some(tick);
-        if has_writes {
+        self.rate.count(tick, writes);
+        if writes > 0 {
             self.steady_until = tick + LINGER;
         }
         let gap = if self.is_idle() { IDLE_PROBE_INTERVAL.max(self.gap) } else { self.gap };
@@ -156,5 +175,32 @@ impl TideSchedule {
     fn jitter(&self) -> Duration {
         let own = self.store_times.jitter(1.0 - LATE_SHARE);
         if self.store_times.is_full() { own } else { own.max(self.inherited_jitter) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn only_many_writes_for_each_replica_shorten_the_gap() {
+        for (replicas, per_second, gaps_ms) in [
+            (9, 0.0, 50..=50),
+            (9, 10_000.0, 50..=50),
+            (9, 30_000.0, 28..=36),
+            (9, 300_000.0, 25..=29),
+            (300, 30_000.0, 70..=70),
+        ] {
+            let mut schedule = TideSchedule::new(None, SendTiming::default());
+            for _ in 0..300 {
+                tokio::time::sleep_until(schedule.next_tick()).await;
+                let writes = (per_second * schedule.gap().as_secs_f64()) as usize;
+                let tick = schedule.step(replicas);
+                schedule.send_timing(tick, writes);
+            }
+            for gap in [schedule.gap(), gap_for(replicas, per_second)] {
+                assert!(gaps_ms.contains(&gap.as_millis()), "{replicas}, {per_second}: {gap:?}");
+            }
+        }
     }
 }

@@ -66,6 +66,17 @@ impl SegmentWriter {
         self.pacing_place = order[0].bucket().clone();
     }
 
+    /// Lets the next segments race, as far as so many writes `per_second` pay for that.
+    pub fn race_at(&self, per_second: f64) {
+        let Some(quorum) = self.places.several() else {
+            return self.places.home().race_segments_at(per_second);
+        };
+        for place in quorum.places() {
+            let is_chosen = self.chosen.contains(place.index());
+            place.bucket().race_segments_at(if is_chosen { per_second } else { 0.0 });
+        }
+    }
+
     /// The first of those places. Its distance and its throttling set the pace.
     pub fn pacing_place(&self) -> &Bucket {
         &self.pacing_place

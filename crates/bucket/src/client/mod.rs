@@ -386,6 +386,11 @@ impl Bucket {
         self.min_rtt() >= FAR_RTT
     }
 
+    /// Whether the bucket is in this process's region, so that few GETs of a burst are in flight at once.
+    pub fn is_near(&self) -> bool {
+        self.min_rtt() < race::MAX_POLLING_RTT
+    }
+
     /// Whether a noticeable share of recent answers came much later than usual.
     pub fn is_erratic(&self) -> bool {
         self.shared.sender.monitor().is_erratic()

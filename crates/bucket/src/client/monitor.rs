@@ -82,6 +82,8 @@ pub(super) struct Monitor {
     /// How long the last large upload showed no progress before it was answered.
     pub upload_quiet_time: Duration,
     pub race_allowance: Allowance,
+    /// The extra PUTs that each segment has paid for.
+    pub extra_segment_puts: usize,
 }
 
 impl Monitor {
@@ -104,6 +106,7 @@ impl Monitor {
             last_hedge: None,
             upload_quiet_time: Duration::ZERO,
             race_allowance: Allowance::default(),
+            extra_segment_puts: 0,
         }
     }
 

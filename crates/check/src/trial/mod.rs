@@ -64,7 +64,7 @@ impl Trial {
     pub async fn run(&self) -> Result<Prediction> {
         let Self { plan, regions, .. } = self;
         let count = (REPLICAS_PER_REGION * regions.len()).min(plan.replicas as usize);
-        let tide_gap = usual_tide_gap(plan.replicas as usize);
+        let tide_gap = usual_tide_gap(plan.replicas as usize, plan.rate.into());
         let start = async {
             let manifest = self.create_database().await?;
             let compactor = self.start_compactor(&manifest, tide_gap).await?;

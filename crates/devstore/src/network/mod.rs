@@ -253,7 +253,8 @@ impl Network {
             }
             // A write runs in its own task, so that it continues if its connection closes.
             _ if is_write => {
-                let delivery = tokio::spawn(deliver(self.backend.clone(), request, effect));
+                let (backend, arrival) = (self.backend.clone(), service.map(|_| arrival));
+                let delivery = tokio::spawn(deliver_write(backend, request, arrival, effect));
                 delivery.await.unwrap_or((Err(Disconnect), effect))
             }
             _ => deliver(self.backend.clone(), request, effect).await,
@@ -279,6 +280,27 @@ async fn deliver(backend: Backend, request: Request<Body>, at: Instant) -> (Answ
     // Boxed, because the future is large and would sit in every waiting request and connection.
     let response = Box::pin(backend.call(request)).await;
     (if is_head { response.map(headers_only) } else { response }, at + began.elapsed())
+}
+
+/// As [`deliver`], for a write whose service time began at `arrival`, if it has one. As on S3, a create
+/// gets a 409 and not a 412 if another write has taken its key meanwhile.
+async fn deliver_write(
+    backend: Backend,
+    request: Request<Body>,
+    arrival: Option<Instant>,
+    effect: Instant,
+) -> (Answer, Instant) {
+    let is_create = request.headers().contains_key(header::IF_NONE_MATCH);
+    let Some(arrival) = arrival.filter(|_| is_create) else {
+        return deliver(backend, request, effect).await;
+    };
+    wait_until(arrival).await;
+    let path = request.uri().path().to_owned();
+    let was_taken = backend.is_known_to_have(&path);
+    let (answer, finished) = deliver(backend.clone(), request, effect).await;
+    let has_lost = answer.as_ref().is_ok_and(|it| it.status() == StatusCode::PRECONDITION_FAILED);
+    let is_overtaken = has_lost && !was_taken && backend.is_known_to_have(&path);
+    (if is_overtaken { Ok(Refusal::Conflict.response()) } else { answer }, finished)
 }
 
 /// Sends an answer over a connection of the `cloud` profile. Its headers arrive when it is `due`.

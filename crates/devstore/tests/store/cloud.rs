@@ -101,3 +101,27 @@ fn a_connection_is_closed_after_20_seconds_of_silence() {
         assert!(sent.elapsed() >= Duration::from_secs(20));
     }
 }
+
+#[tokio::test]
+async fn a_create_that_is_overtaken_gets_409_and_a_later_one_412() {
+    let store = TestStore::start(Latency::Harsh);
+    let create = async |key: &str| loop {
+        let put = store.request("us-east.replica", Method::PUT, key).header("if-none-match", "*");
+        let status = put.body("a").send().await.unwrap().status();
+        if !status.is_server_error() {
+            return status.as_u16();
+        }
+    };
+    // On a busy machine, the PUTs of one round may not overlap.
+    for round in 0..100 {
+        let key = format!("bkt/{round}");
+        let mut statuses = futures::future::join_all([&key; 8].map(|key| create(key))).await;
+        statuses.sort_unstable();
+        assert!(statuses[0] == 200 && statuses[1..].iter().all(|it| [409, 412].contains(it)));
+        assert_eq!(create(&key).await, 412);
+        if statuses.contains(&409) {
+            return;
+        }
+    }
+    panic!("no create got a 409");
+}

@@ -33,6 +33,7 @@ struct Run {
     /// No entry is stored before this tick.
     outage_until: u64,
     hedges: bool,
+    max_burst: usize,
 }
 
 struct Outcome {
@@ -63,6 +64,7 @@ impl Run {
             latency_change: 0,
             outage_until: 0,
             hedges: false,
+            max_burst: 0,
         }
     }
 
@@ -94,7 +96,8 @@ impl Run {
 
     fn read(self) -> Outcome {
         let (entries, one_way) = (self.entries(), self.one_way);
-        let mut schedule = Schedule { hedges: self.hedges, ..Schedule::new(0, 32) };
+        let mut schedule =
+            Schedule { hedges: self.hedges, max_burst: self.max_burst, ..Schedule::new(0, 32) };
         let mut outcome = Outcome { waits: Vec::new(), requests: 0, downloads: 0 };
         let mut in_flight = std::collections::VecDeque::new();
         let mut fetched = vec![false; entries.len()];
@@ -153,6 +156,38 @@ fn with_hedging_an_uneven_log_rarely_costs_a_round_trip() {
     let (single, double) = (run(false).read(), run(true).read());
     assert!(single.wait(0.9) <= 110 && single.wait(0.99) >= 200, "{}", single.wait(0.9));
     assert!(double.wait(0.99) <= 130, "{}", double.wait(0.99));
+}
+
+#[test]
+fn a_burst_finds_an_uneven_log_sooner() {
+    let run = |max_burst| Run { put_latency: UNEVEN, max_burst, ..Run::steady(10, 4000, 200) };
+    let (single, burst) = (run(0).read(), run(10).read());
+    assert!(burst.wait(0.9) + 40 <= single.wait(0.9), "{} ms", burst.wait(0.9));
+    assert!(burst.requests <= 5 * 4000, "{} requests", burst.requests);
+}
+
+#[test]
+fn a_slot_that_stays_free_gets_one_burst_and_then_one_get_in_each_gap() {
+    let gets = |max_burst| {
+        let mut schedule = Schedule { max_burst, ..Schedule::new(0, 32) };
+        let mut sent = 0;
+        for now in (0..20_000).map(f64::from) {
+            let mut probes = Vec::new();
+            schedule.poll(now, |probe| probes.push(probe));
+            for probe in probes {
+                let at_ms = probe.slot() * GAP;
+                let is_present = probe.slot() < 200 && now >= at_ms as Ms + 40.0;
+                schedule.on_answer(probe, now, is_present);
+                sent += usize::from(now > 10_000.0);
+            }
+            while schedule.slots.get(&schedule.head).is_some_and(|it| it.is_fetched) {
+                let (at_ms, gap_ms) = (schedule.head * GAP, GAP as u16);
+                schedule.advance(SendTiming { at_ms, gap_ms, steady: true, ..Default::default() });
+            }
+        }
+        sent
+    };
+    assert!((190..=gets(0) + 20).contains(&gets(10)), "{} and {}", gets(0), gets(10));
 }
 
 #[test]

@@ -2,10 +2,11 @@
 //!
 //! PUTs are most of the cost, so the interval cannot be short. The writes of far replicas are the
 //! last to be seen, so those replicas get a larger share of the PUTs and of the gatherer's probes.
-//! A log with many writes shortens its interval, since each of its PUTs still serves many.
+//! A log with many writes shortens its interval, within [the budget](tidemark_bucket::budget).
 
 use std::time::Duration;
 
+use tidemark_bucket::budget::WriteRate;
 use tidemark_bucket::format::SendTiming;
 use tidemark_bucket::timing::MAX_STRETCHED_GAP;
 use tokio::time::Instant;
@@ -31,21 +32,13 @@ const FAR: Timing = Timing {
     max_jitter: Duration::from_millis(10),
 };
 /// In a quorum a segment costs two PUTs. So the gaps grow with the fleet, up to these at so many logs.
-/// They differ by the time to the gatherer, so that each region's writes show equally soon.
+/// They differ by the time to the gatherer, so that each region's writes show equally soon. A save
+/// also waits for the next push, so a log with many writes shortens its gap sooner than in one bucket.
 const LARGE_QUORUM_LOGS: usize = 300;
-const QUORUM_BESIDE: Timing =
-    Timing { gap: Duration::from_millis(200), writes_per_segment: 100.0, ..FAR };
-const QUORUM_NEAR: Timing =
-    Timing { gap: Duration::from_millis(165), writes_per_segment: 80.0, ..FAR };
+const QUORUM_BESIDE: Timing = Timing { gap: Duration::from_millis(200), ..FAR };
+const QUORUM_NEAR: Timing = Timing { gap: Duration::from_millis(165), ..FAR };
 const QUORUM_FAR: Timing =
-    Timing { gap: Duration::from_millis(100), writes_per_segment: 32.0, ..FAR };
-/// A shorter gap would save little time, and a far log would have too many PUTs in flight.
-const MIN_GAP: Duration = Duration::from_millis(25);
-/// The rate of writes is averaged over about this time.
-const RATE_PERIOD: Duration = Duration::from_secs(1);
-/// The gatherer times its probes for several gaps ahead. So the gap changes only when the rate asks
-/// for one that differs by this share.
-const MIN_GAP_CHANGE: f64 = 0.15;
+    Timing { gap: Duration::from_millis(100), writes_per_segment: 20.0, ..FAR };
 /// The gap that a segment announces when the next one is sent straight after it. The gatherer asks
 /// for the next one this often, so it is not zero.
 const BURST_GAP_MS: u16 = 20;
@@ -109,36 +102,14 @@ pub(super) struct PushSchedule {
     /// Whether the gap may be cut short: it is neither set by the operator nor stretched.
     may_hurry: bool,
     is_hurried: bool,
+    may_race: bool,
     rate: WriteRate,
-}
-
-/// A moving average of a log's writes a second, and the gap that follows from it.
-struct WriteRate {
-    per_second: f64,
-    updated: Instant,
-    gap: Duration,
-}
-
-impl WriteRate {
-    /// Counts the `writes` of a push, and returns the gap until the next.
-    fn next_gap(&mut self, now: Instant, writes: usize, timing: &Timing) -> Duration {
-        let elapsed = now - std::mem::replace(&mut self.updated, now);
-        self.per_second *= (-elapsed.div_duration_f64(RATE_PERIOD)).exp();
-        self.per_second += writes as f64 / RATE_PERIOD.as_secs_f64();
-        let wanted =
-            Duration::from_millis((1e3 * timing.writes_per_segment / self.per_second) as u64);
-        let wanted = wanted.clamp(MIN_GAP, timing.gap);
-        if wanted == timing.gap || wanted.abs_diff(self.gap) > wanted.mul_f64(MIN_GAP_CHANGE) {
-            self.gap = wanted;
-        }
-        self.gap
-    }
 }
 
 impl PushSchedule {
     pub fn new(fixed_gap: Option<Duration>) -> Self {
         let origin = Instant::now();
-        let rate = WriteRate { per_second: 0.0, updated: origin, gap: Duration::MAX };
+        let rate = WriteRate::new(origin);
         let (next, back_to_back, busy_pushes, is_awaited, may_hurry, is_hurried) =
             Default::default();
         Self {
@@ -150,6 +121,7 @@ impl PushSchedule {
             is_awaited,
             may_hurry,
             is_hurried,
+            may_race: false,
             rate,
         }
     }
@@ -171,6 +143,12 @@ impl PushSchedule {
         self.next.map_or(self.origin, |(at, _)| at)
     }
 
+    /// The writes a second that pay for racing requests. It is zero during any shortage or backlog, and
+    /// if the operator has set the gap.
+    pub fn rate_for_races(&self) -> f64 {
+        if self.may_race { self.rate.per_second() } else { 0.0 }
+    }
+
     /// Notes that a segment is sent `now`, and returns the timing for it to announce.
     pub fn push(&mut self, now: Instant, has_unsent: bool, conditions: Conditions) -> SendTiming {
         // Consecutive pushes keep to an exact schedule, so that the gatherer can time its probes.
@@ -187,11 +165,13 @@ impl PushSchedule {
         // A throttled replica does not wait for a tide to stretch the gap, since none may come.
         let is_store_short = conditions.is_throttled || conditions.is_queueing;
         let own_min_gap = if is_store_short { MAX_STRETCHED_GAP } else { Duration::ZERO };
-        let by_rate = self.rate.next_gap(now, conditions.writes, &timing);
+        self.rate.count(now, conditions.writes);
+        let by_rate = self.rate.gap_for(timing.writes_per_segment, timing.gap);
         let usual = if conditions.is_short_of_cpu { timing.gap } else { by_rate };
         let gap = self.fixed_gap.unwrap_or(usual).max(conditions.min_gap).max(own_min_gap);
         self.next = Some((at + gap, gap));
         self.may_hurry = self.fixed_gap.is_none() && gap == usual && !is_store_short;
+        self.may_race = self.may_hurry && conditions.pressure() == 0 && !self.is_hurried;
         // After a hurried push, the next is probably hurried too.
         let is_hurried = std::mem::take(&mut self.is_hurried);
         let gap = if is_hurried { Duration::from_millis(BURST_GAP_MS.into()) } else { gap };
@@ -266,6 +246,26 @@ mod tests {
             }
             assert!(gaps_ms.contains(&gaps[200]), "{per_second}: {gaps:?}");
             assert!(gaps[200..].iter().all(|&gap| gap == gaps[200]), "{per_second}: {gaps:?}");
+        }
+    }
+
+    #[test]
+    fn a_busy_log_races_only_while_nothing_is_short() {
+        let busy = Conditions { writes: 100, ..Conditions::default() };
+        for (fixed_gap, conditions, races) in [
+            (None, busy, true),
+            (Some(Duration::from_millis(25)), busy, false),
+            (None, Conditions { is_short_of_cpu: true, ..busy }, false),
+            (None, Conditions { is_throttled: true, ..busy }, false),
+            (None, Conditions { is_queueing: true, ..busy }, false),
+            (None, Conditions { min_gap: Duration::from_millis(100), ..busy }, false),
+        ] {
+            let mut schedule = PushSchedule::new(fixed_gap);
+            for _ in 0..100 {
+                schedule.push(schedule.earliest(), true, busy);
+            }
+            schedule.push(schedule.earliest(), true, conditions);
+            assert_eq!(schedule.rate_for_races() > 0.0, races, "{conditions:?}");
         }
     }
 
