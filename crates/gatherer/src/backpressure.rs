@@ -90,6 +90,11 @@ impl Backpressure {
         2 * self.reports.values().filter(is_throttled).count() > self.reports.len()
     }
 
+    /// Whether no log that was read lately reports any shortage, or a lack of spare CPU.
+    pub fn has_room(&self) -> bool {
+        self.reports.values().all(|&(flags, _)| flags == 0)
+    }
+
     /// Whether any segment was read lately.
     pub fn has_reports(&self) -> bool {
         !self.reports.is_empty()

@@ -96,9 +96,9 @@ impl TideSchedule {
         let current = self.next_tick + self.gap * missed;
         self.rate.count(current, 0);
         let paid_for = self.rate.gap_for(writes_per_tide(live_logs), longest_gap(live_logs));
-        // The writes of a backlog pay for nothing, since more tides would not carry them sooner.
-        let is_backlog = self.backpressure.are_tides_large;
-        let usual = if is_backlog { longest_gap(live_logs) } else { paid_for };
+        // More tides take CPU from every replica, and would not carry a backlog sooner.
+        let may_spend = self.backpressure.has_room() && !self.backpressure.are_tides_large;
+        let usual = if may_spend { paid_for } else { longest_gap(live_logs) };
         let usual = self.fixed_gap.unwrap_or(usual);
         self.gap = self.backpressure.update(current, usual, live_logs);
         self.next_tick = current + self.gap;
@@ -201,6 +201,10 @@ mod tests {
             for gap in [schedule.gap(), gap_for(replicas, per_second)] {
                 assert!(gaps_ms.contains(&gap.as_millis()), "{replicas}, {per_second}: {gap:?}");
             }
+            let busy = SendTiming { pressure: SendTiming::NO_SPARE_CPU, ..SendTiming::default() };
+            schedule.backpressure.record(1, busy, Instant::now());
+            schedule.step(replicas);
+            assert_eq!(schedule.gap(), longest_gap(replicas));
         }
     }
 }

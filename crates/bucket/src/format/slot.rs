@@ -39,6 +39,8 @@ impl SendTiming {
     pub const THROTTLED: u8 = 2;
     /// The flag for a store that queues tides or segments.
     pub const QUEUEING: u8 = 4;
+    /// The flag for a replica that keeps up, but has no CPU to spare for more tides.
+    pub const NO_SPARE_CPU: u8 = 8;
 }
 
 /// A fencing record. One ends a term's log, and two in a row end a replica's.

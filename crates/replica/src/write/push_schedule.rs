@@ -58,6 +58,8 @@ pub(super) struct Conditions {
     pub jitter: Duration,
     /// Whether this replica is short of CPU.
     pub is_short_of_cpu: bool,
+    /// Whether it has none to spare, which comes first.
+    pub is_busy: bool,
     /// Whether the store is short of capacity for tides or segments.
     pub is_throttled: bool,
     /// Whether it queues them.
@@ -171,7 +173,9 @@ impl PushSchedule {
         let gap = self.fixed_gap.unwrap_or(usual).max(conditions.min_gap).max(own_min_gap);
         self.next = Some((at + gap, gap));
         self.may_hurry = self.fixed_gap.is_none() && gap == usual && !is_store_short;
-        self.may_race = self.may_hurry && conditions.pressure() == 0 && !self.is_hurried;
+        let flags =
+            conditions.pressure() | (SendTiming::NO_SPARE_CPU * u8::from(conditions.is_busy));
+        self.may_race = self.may_hurry && flags == 0 && !self.is_hurried;
         // After a hurried push, the next is probably hurried too.
         let is_hurried = std::mem::take(&mut self.is_hurried);
         let gap = if is_hurried { Duration::from_millis(BURST_GAP_MS.into()) } else { gap };
@@ -180,7 +184,7 @@ impl PushSchedule {
             gap_ms: gap.as_millis().try_into().unwrap_or(u16::MAX),
             steady: self.back_to_back >= STEADY_AFTER && !is_hurried,
             jitter_ms: conditions.jitter.min(timing.max_jitter).as_millis() as u16,
-            pressure: conditions.pressure(),
+            pressure: flags,
         }
     }
 
@@ -256,6 +260,7 @@ mod tests {
             (None, busy, true),
             (Some(Duration::from_millis(25)), busy, false),
             (None, Conditions { is_short_of_cpu: true, ..busy }, false),
+            (None, Conditions { is_busy: true, ..busy }, false),
             (None, Conditions { is_throttled: true, ..busy }, false),
             (None, Conditions { is_queueing: true, ..busy }, false),
             (None, Conditions { min_gap: Duration::from_millis(100), ..busy }, false),

@@ -128,6 +128,11 @@ impl CpuLoad {
         self.queues.lock().is_under_pressure(Instant::now())
     }
 
+    /// Whether requests have waited for the CPU lately, so that none is left for making writes show sooner.
+    pub fn is_busy(&self) -> bool {
+        self.queues.lock().is_busy(Instant::now())
+    }
+
     /// How long the oldest request has been waiting for its turn.
     pub fn delay(&self) -> Duration {
         self.queues.lock().delay()

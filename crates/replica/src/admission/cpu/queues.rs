@@ -7,7 +7,7 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use super::fair_queue::FairQueue;
-use super::{Background, RequestKind, Requester};
+use super::{Background, MIN_SHORTAGE_DELAY, RequestKind, Requester};
 
 /// The requests that begin in one round, for each thread.
 const REQUESTS_PER_ROUND: usize = 16;
@@ -30,6 +30,8 @@ const MAX_DELAYS_MS: [u64; KINDS] = [750, 1500, 1500, 1500];
 /// Backpressure and shedding go on for this long after their last cause. So at least one segment
 /// carries the signal, and a lasting overload is not taken for a series of bursts.
 const PRESSURE_LIFETIME: Duration = Duration::from_secs(1);
+/// After a shorter queue, nothing is spent on speed for this long. Trying again may cause the next one.
+const BUSY_LIFETIME: Duration = Duration::from_secs(5);
 const KINDS: usize = RequestKind::ALL.len();
 
 /// What a request that has just arrived must do.
@@ -49,6 +51,7 @@ pub(super) struct Queues {
     requests: [FairQueue; KINDS],
     background: [FairQueue; 4],
     pressure_until: Option<Instant>,
+    busy_until: Option<Instant>,
     /// All queues shed load together. While one is refusing, a wait in another is no mere burst.
     sheds_until: Option<Instant>,
 }
@@ -76,6 +79,7 @@ impl Queues {
             requests,
             background,
             pressure_until,
+            busy_until: None,
             sheds_until,
         }
     }
@@ -134,13 +138,21 @@ impl Queues {
         self.pressure_until.is_some_and(|until| now < until)
     }
 
+    pub fn is_busy(&self, now: Instant) -> bool {
+        self.busy_until.is_some_and(|until| now < until)
+    }
+
     /// Ends the round that started at `began`, and starts the next.
     ///
     /// Turns go to requests in strict order of priority. To prevent starvation, every queue also
     /// releases one waiter for each thread. Background work gets only that.
     pub fn start_round(&mut self, began: Instant, now: Instant) {
         self.clock += MAX_ROUND.min(now - began);
-        if self.delay() >= TARGET_DELAY {
+        let delay = self.delay();
+        if delay >= MIN_SHORTAGE_DELAY {
+            self.busy_until = Some(now + BUSY_LIFETIME);
+        }
+        if delay >= TARGET_DELAY {
             self.pressure_until = Some(now + PRESSURE_LIFETIME);
         }
         self.shed(now);
