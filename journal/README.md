@@ -74,6 +74,7 @@ The code, its tests and its reviews are all the work of language models. An *ind
 | Entry | Subject |
 |---|---|
 | [racing](racing.md) | Several PUTs and polls for each tide, upload windows, and signing with a kept key. |
+| [write-path](write-path.md) | From a write to its tide: a budget that buys bursts of GETs, racing segments and shorter gaps. |
 | [few-writers](few-writers.md) | Writes at a few replicas, a gap that follows the rate, and rare probes of idle logs. |
 | [express](express.md) | The sessions of S3 Express One Zone. |
 | [unordered-listings](unordered-listings.md) | Stores that list in no order. |
