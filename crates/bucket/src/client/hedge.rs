@@ -36,10 +36,15 @@ const MAX_BACKOFF: Duration = Duration::from_secs(2);
 pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(4);
 /// A larger request is limited by bandwidth, so it is hedged only if it [stalls](super::upload).
 const MAX_HEDGED_SIZE: usize = 1 << 20;
+/// So is one above this size, while the last such upload was slow. The link is then probably full, and
+/// each hedge would slow all uploads further.
+const MAX_SMALL_SIZE: usize = 256 << 10;
 /// Even a slow link carries all attempts of a request of this size in time.
 pub(super) const MAX_TINY_SIZE: usize = 64 << 10;
 /// The assumed bandwidth. The time to transfer a request's body is added to its hedge delay.
 const HEDGED_BYTES_PER_MS: usize = 10_000;
+/// An upload is slow if it takes this much longer than that time and two round trips.
+const SLOW_UPLOAD_MARGIN: Duration = Duration::from_millis(150);
 /// What a new connection sends in its first round trip.
 const FIRST_WINDOW_BYTES: u64 = 14 << 10;
 /// Those of TCP, of TLS and of the request itself, and one to spare.
@@ -70,6 +75,8 @@ pub(super) struct Sender {
     monitor: Mutex<Monitor>,
     timeout_doublings: AtomicU32,
     small_writes: Mutex<SmallWrites>,
+    /// See [`MAX_SMALL_SIZE`].
+    was_large_upload_slow: AtomicBool,
     pub downloads: Downloads,
     pub credentials: Arc<CredentialFlags>,
     retries_while_throttled: AtomicBool,
@@ -85,6 +92,7 @@ impl Sender {
             monitor: Mutex::new(Monitor::new()),
             timeout_doublings: 0.into(),
             small_writes: Mutex::default(),
+            was_large_upload_slow: false.into(),
             downloads: Downloads::default(),
             credentials: Arc::default(),
             retries_while_throttled: false.into(),
@@ -168,14 +176,24 @@ impl Sender {
         if self.is_local() {
             return attempt().await;
         }
-        if size <= MAX_HEDGED_SIZE
-            && (size <= MAX_TINY_SIZE || !self.downloads.is_link_slow())
+        if self.is_hedged_by_time(size)
             && let Some(result) = self.send_small(class, size, &attempt).await
         {
             return result;
         }
         let timed = || self.upload(size, Box::pin(attempt()));
         self.retry(class, || Box::pin(self.race_upload(class, size, timed))).await
+    }
+
+    fn is_hedged_by_time(&self, size: usize) -> bool {
+        size <= MAX_TINY_SIZE
+            || size <= MAX_HEDGED_SIZE
+                && !self.downloads.is_link_slow()
+                && !self.would_fill_link(size)
+    }
+
+    fn would_fill_link(&self, size: usize) -> bool {
+        size > MAX_SMALL_SIZE && self.was_large_upload_slow.load(Ordering::Relaxed)
     }
 
     /// Hedges by time. Returns `None` if the request turns out to be large for this link, so that its
@@ -203,8 +221,7 @@ impl Sender {
             let is_doubled = class == RequestClass::TideWrite
                 && monitor.is_erratic()
                 && !monitor.is_busy(Direction::Writes);
-            let transfer = Duration::from_millis((size / HEDGED_BYTES_PER_MS) as u64);
-            (monitor.hedge_delay(class) + transfer, is_doubled)
+            (monitor.hedge_delay(class) + transfer_time(size), is_doubled)
         };
         let mut original = pin!(timed().fuse());
         // No hedge replaces another, since the oldest may have taken effect. This allocates nothing
@@ -225,7 +242,7 @@ impl Sender {
                     }
                     if original.is_terminated() {
                         original.set(timed().fuse());
-                    } else if self.take_hedge(class, began) {
+                    } else if !self.would_fill_link(size) && self.take_hedge(class, began) {
                         hedges.get_or_insert_default().push(timed());
                     }
                     slow_rounds += 1;
@@ -324,7 +341,12 @@ impl Sender {
             note_overdue();
             result = self.with_timeout(0, &mut request).await;
         }
-        if size > MAX_HEDGED_SIZE / 4 {
+        if size > MAX_SMALL_SIZE {
+            if result.is_ok() {
+                let usual = 2 * self.monitor().min_rtt().unwrap_or_default() + transfer_time(size);
+                let is_slow = began.elapsed() > usual + SLOW_UPLOAD_MARGIN;
+                self.was_large_upload_slow.store(is_slow, Ordering::Relaxed);
+            }
             let doublings = match result {
                 Err(_) if self.small_writes.lock().show_outage_since(began) => doublings,
                 Err(_) => MAX_TIMEOUT_DOUBLINGS.min(doublings + 1),
@@ -357,6 +379,10 @@ impl Sender {
         };
         answer.map_err(|_| Error::Unreachable(format!("no answer in {limit:.0?}")))
     }
+}
+
+fn transfer_time(size: usize) -> Duration {
+    Duration::from_millis((size / HEDGED_BYTES_PER_MS) as u64)
 }
 
 /// The further round trips that a new connection needs for a body of `size` bytes.

@@ -142,7 +142,7 @@ impl Monitor {
     }
 
     pub fn is_erratic(&self) -> bool {
-        self.outlier_share >= ERRATIC_SHARE && !self.is_queueing()
+        self.outlier_share >= ERRATIC_SHARE && !self.may_be_queueing()
     }
 
     pub fn is_throttling(&self, direction: Direction) -> bool {
@@ -151,7 +151,7 @@ impl Monitor {
 
     /// Whether the store has no room for extra requests that only save time.
     pub fn is_busy(&self, direction: Direction) -> bool {
-        self.is_throttling(direction) || self.is_queueing()
+        self.is_throttling(direction) || self.may_be_queueing()
     }
 
     pub fn throttling(&self, direction: Direction) -> &Throttling {
@@ -207,6 +207,15 @@ impl Monitor {
         self.directions.iter().any(|it| it.queueing.is_shortage(Instant::now()))
     }
 
+    fn may_be_queueing(&self) -> bool {
+        self.is_queueing() || !self.read_latency_rise().is_zero()
+    }
+
+    /// The first sign of a queue. The latency of writes would also rise with their size.
+    pub fn read_latency_rise(&self) -> Duration {
+        self.directions[Direction::Reads as usize].queueing.rise(Instant::now())
+    }
+
     pub fn latency_rise(&self) -> Duration {
         let [reads, writes] = self.directions.each_ref().map(|it| it.queueing.rise(Instant::now()));
         reads.max(writes)
@@ -235,8 +244,9 @@ impl Monitor {
         // Only one process gathers, and most of its requests are quicker than this.
         let holds_up_tides =
             class.is_gatherers() && began.elapsed() >= 2 * self.median(class) + MAX_GATHERING_TAIL;
-        let has_token = (holds_up_tides || self.hedge_tokens >= reserved + 1.0)
-            && !self.is_busy(class.direction());
+        // A mere rise of the latency stops no hedge, since a store that has turned erratic needs them.
+        let is_short = self.is_throttling(class.direction()) || self.is_queueing();
+        let has_token = (holds_up_tides || self.hedge_tokens >= reserved + 1.0) && !is_short;
         if is_free || has_token {
             self.hedge_tokens = (self.hedge_tokens - 1.0).max(0.0);
             self.last_hedge = Some(Instant::now());

@@ -68,11 +68,12 @@ impl Bucket {
         let width_ms = |clock: &StoreClock| {
             clock.now_ms().map_or(u64::MAX, |it| it.end().saturating_sub(*it.start()))
         };
-        let clocks = self.database.peers.iter().filter_map(|peer| peer.clock.as_ref());
-        let best = clocks.min_by_key(|clock| width_ms(clock));
-        let is_better = |best: &&StoreClock| {
-            width_ms(best).saturating_add(MAX_EXTRA_WIDTH_MS) < own.map_or(0, width_ms)
-        };
-        best.filter(is_better).or(own)
+        let mut clocks = self.database.peers.iter().filter_map(|it| it.clock.as_ref()).peekable();
+        // Each write asks for the time, and the own clock is nearly always narrow enough.
+        let narrower_than =
+            (clocks.peek().and(own).map_or(0, width_ms)).checked_sub(MAX_EXTRA_WIDTH_MS);
+        let Some(narrower_than) = narrower_than else { return own };
+        let best = clocks.map(|clock| (width_ms(clock), clock)).min_by_key(|it| it.0);
+        best.filter(|it| it.0 < narrower_than).map(|it| it.1).or(own)
     }
 }

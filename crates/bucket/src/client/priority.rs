@@ -115,12 +115,12 @@ impl Bucket {
     }
 
     /// The least time between two tides, pushes or repeated probes. It is zero unless the store
-    /// queues.
+    /// queues, or reads have just become slower. No request should then be sent that only saves time.
     pub fn queue_gap(&self) -> Duration {
         let monitor = self.shared.sender.monitor();
         match monitor.is_queueing() {
             true => (2 * monitor.latency_rise()).clamp(MAX_STRETCHED_GAP, MAX_QUEUE_GAP),
-            false => Duration::ZERO,
+            false => monitor.read_latency_rise().min(MAX_STRETCHED_GAP),
         }
     }
 

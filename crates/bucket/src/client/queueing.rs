@@ -5,8 +5,9 @@
 //! the order in which their requests were sent, and each group must be slower than the one before.
 //! A store that turns slow shows one such step, an outage shows falling latencies, and noise no order.
 //!
-//! That takes several latencies, in which a queue can grow by seconds. So the requests are then
-//! spaced out by about the [rise](Queueing::rise) of the latency.
+//! That takes several latencies, in which a queue can grow by seconds. A [rise](Queueing::rise) of the
+//! median latency shows much sooner, and requests are spaced out by about that rise. If the store has
+//! only turned slow, its new latency is the usual one a few seconds later.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -27,8 +28,9 @@ const MIN_WAIT: Duration = Duration::from_millis(250);
 /// The first and the last group must have been sent this far apart. A burst's queue ends by itself.
 const MIN_GROWTH_TIME: Duration = Duration::from_millis(300);
 
-/// The latency has risen if so many answers in a row took this much longer than one in this time.
-const RISE_ANSWERS: usize = 4;
+/// The latency has risen if most of the last so many answers took this much longer than was usual at
+/// some point in this time.
+const RISE_ANSWERS: usize = 8;
 const MIN_RISE: Duration = Duration::from_millis(100);
 const RISE_TIME: Duration = Duration::from_secs(4);
 
@@ -38,12 +40,6 @@ struct Sample {
     took: Duration,
 }
 
-impl Sample {
-    fn is_recent(&self, now: Instant) -> bool {
-        now - (self.sent + self.took) < RISE_TIME
-    }
-}
-
 /// The latest latencies of one process's reads, or of its small writes.
 #[derive(Clone, Default)]
 pub(super) struct Queueing {
@@ -51,8 +47,8 @@ pub(super) struct Queueing {
     last_growth: Option<Instant>,
     /// The latencies of the very last answers.
     latest: [Duration; RISE_ANSWERS],
-    /// The answers of the last [`RISE_TIME`] that were faster than all later ones.
-    fastest: VecDeque<Sample>,
+    /// The medians that `samples` has had in the last [`RISE_TIME`], and when. Each is below all later ones.
+    medians: VecDeque<(Instant, Duration)>,
 }
 
 impl Queueing {
@@ -61,9 +57,6 @@ impl Queueing {
         let took = now - sent;
         self.latest.rotate_right(1);
         self.latest[0] = took;
-        while self.fastest.pop_back_if(|it| it.took >= took).is_some() {}
-        while self.fastest.pop_front_if(|it| !it.is_recent(now)).is_some() {}
-        self.fastest.push_back(Sample { sent, took });
 
         let next_sample = |last: &Sample| {
             last.sent + last.took + MIN_SAMPLE_INTERVAL.max(last.took / SAMPLES_PER_LATENCY)
@@ -72,6 +65,10 @@ impl Queueing {
             return;
         }
         self.samples.push_back(Sample { sent, took });
+        let usual = median(&mut Vec::from_iter(self.samples.iter().map(|it| it.took)));
+        while self.medians.pop_back_if(|it| it.1 >= usual).is_some() {}
+        while self.medians.pop_front_if(|it| now - it.0 >= RISE_TIME).is_some() {}
+        self.medians.push_back((now, usual));
         if self.samples.len() == GROUPS * GROUP_SIZE {
             if took >= min_rtt + MIN_WAIT && self.has_grown_beyond(min_rtt + MIN_WAIT) {
                 self.last_growth = Some(now);
@@ -85,11 +82,11 @@ impl Queueing {
         self.last_growth.is_some_and(|at| now - at < SHORTAGE_TIMEOUT)
     }
 
-    /// By how much the latency has just risen, if it has. One quick answer makes this zero.
+    /// By how much the latency has just risen, if it has. This compares medians, since some requests
+    /// pass an unfair queue, and some answers of an uneven store are always quick.
     pub fn rise(&self, now: Instant) -> Duration {
-        let before = self.fastest.iter().find(|it| it.is_recent(now));
-        let rise =
-            self.latest.iter().min().zip(before).map(|(now, it)| now.saturating_sub(it.took));
+        let before = self.medians.iter().find(|it| now - it.0 < RISE_TIME);
+        let rise = before.map(|it| median(&mut { self.latest }).saturating_sub(it.1));
         rise.filter(|&rise| rise >= MIN_RISE).unwrap_or_default()
     }
 
@@ -108,13 +105,22 @@ impl Queueing {
     }
 }
 
+/// The lower one, if there are two.
+fn median(latencies: &mut [Duration]) -> Duration {
+    *latencies.select_nth_unstable((latencies.len() - 1) / 2).1
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
     /// Sends a request every 10 ms for ten minutes. `latency` has the time of sending and a random
-    /// number from 0 to 1. Returns the latency of the answer that first shows a queue. All are seconds.
-    fn latency_when_noticed(latency: impl Fn(f64, f64) -> f64) -> Option<f64> {
+    /// number from 0 to 1. Returns when each request was sent and answered, if the queueing `shows`
+    /// something after that answer. All are seconds.
+    fn answers_that(
+        shows: fn(&Queueing, Instant) -> bool,
+        latency: impl Fn(f64, f64) -> f64,
+    ) -> impl Iterator<Item = (f64, f64)> {
         let request = |number: u64| {
             let random = xxhash_rust::xxh3::xxh3_64(&number.to_le_bytes()) as f64 / u64::MAX as f64;
             let sent = number as f64 / 100.0;
@@ -123,11 +129,38 @@ mod tests {
         let mut requests = Vec::from_iter((0..60_000).map(request));
         requests.sort_by(|a, b| a.1.total_cmp(&b.1));
         let (mut queueing, start) = (Queueing::default(), Instant::now());
-        let at = |seconds| start + Duration::from_secs_f64(seconds);
-        requests.into_iter().find_map(|(sent, answered)| {
+        let at = move |seconds| start + Duration::from_secs_f64(seconds);
+        requests.into_iter().filter(move |&(sent, answered)| {
             queueing.on_answer(at(sent), at(answered), Duration::from_millis(20));
-            queueing.is_shortage(at(answered)).then_some(answered - sent)
+            shows(&queueing, at(answered))
         })
+    }
+
+    /// The latency of the answer that first shows a queue.
+    fn latency_when_noticed(latency: impl Fn(f64, f64) -> f64) -> Option<f64> {
+        let first = answers_that(Queueing::is_shortage, latency).next();
+        first.map(|(sent, answered)| answered - sent)
+    }
+
+    fn has_risen(queueing: &Queueing, now: Instant) -> bool {
+        !queueing.rise(now).is_zero()
+    }
+
+    #[test]
+    fn a_rise_shows_at_once_although_a_fifth_of_the_requests_pass_the_queue() {
+        let latency = |sent: f64, random| 0.02 + f64::from(random > 0.2) * (sent - 5.0).max(0.0);
+        let (_, answered) = answers_that(has_risen, latency).next().unwrap();
+        assert!((5.2..5.6).contains(&answered), "{answered}");
+    }
+
+    #[test]
+    fn a_store_that_stays_slow_or_uneven_soon_shows_no_rise() {
+        for slow_share in [0.85, 1.0] {
+            let latency =
+                |sent, random| if sent > 5.0 && random < slow_share { 0.32 } else { 0.02 };
+            let (_, answered) = answers_that(has_risen, latency).last().unwrap();
+            assert!(answered < 11.0, "{slow_share}: {answered}");
+        }
     }
 
     #[test]

@@ -252,6 +252,28 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn after_a_slow_upload_none_of_its_size_is_hedged_by_time_until_one_is_quick() {
+        let sender = Sender::new(Env::system(0), Some(Arc::default()));
+        let is_hedged = async |size, ms| {
+            let attempts = AtomicU32::new(0);
+            let attempt = || {
+                attempts.fetch_add(1, Ordering::Relaxed);
+                sleep(Duration::from_millis(ms)).map(Ok)
+            };
+            sender.send_hedged(RequestClass::TideWrite, size, attempt).await.unwrap();
+            attempts.into_inner() > 1
+        };
+        for _ in 0..100 {
+            assert!(!is_hedged(1000, 50).await);
+        }
+        assert!(is_hedged(600_000, 900).await);
+        assert!(!is_hedged(600_000, 900).await);
+        assert!(is_hedged(100_000, 900).await);
+        assert!(!is_hedged(600_000, 50).await);
+        assert!(is_hedged(600_000, 900).await);
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn a_hedge_that_moves_outlasts_the_timeout_of_its_original() {
         assert_eq!(upload(|number| (number > 0).then_some(7)).await, (9, 2));
     }

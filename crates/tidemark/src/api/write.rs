@@ -171,15 +171,15 @@ async fn save(
 ) -> Result<WriteAnswer, Problem> {
     let disconnected = || input.peer.has_disconnected();
     let abandoned = || input.grant.is_withdrawn() || disconnected();
+    // Each kind of write is boxed, so that none carries the other's state around.
     let (result, keyed) = match &key {
         // Its client may have given up long ago, and deleted the row since.
         _ if may_be_old => {
             let failure = WriteError { outcome: Outcome::Refused, error: Error::NotReady };
             (Err(failure), key.as_ref().map(|_| keyed_fields(replica, false, shutdown)))
         }
-        None => (replica.write_unless(batch, &options, arrival, abandoned).await, None),
+        None => (Box::pin(replica.write_unless(batch, &options, arrival, abandoned)).await, None),
         Some(key) => {
-            // Boxed, so that a write without a key does not carry this state around.
             let KeyedAnswer { result, replayed } =
                 Box::pin(replica.write_keyed_unless(key, batch, &options, arrival, abandoned))
                     .await;
