@@ -54,7 +54,7 @@ impl Gathering {
         pull_age: Duration,
         now: Instant,
     ) {
-        if header.lineage.last().is_some_and(|ended| header.caught_up <= ended.tide) {
+        if is_catching_up(header) {
             return;
         }
         self.unread = Duration::from_millis(announcements.unread_ms.into());
@@ -81,9 +81,10 @@ impl Gathering {
         self.unacknowledged = None;
     }
 
-    /// When the last tide would have come without an unusual delay. This stands still in a takeover.
-    pub fn last_at(&self) -> Instant {
-        self.last_at
+    /// The time as of which the send window counts the tide with `header`, which is applied `now`.
+    /// Large tides are late because of their bytes, so their delay is part of the backlog.
+    pub fn delivered_at(&self, header: &TideHeader, now: Instant) -> Instant {
+        if header.next_may_be_large && !is_catching_up(header) { now } else { self.last_at }
     }
 
     /// The time since the last tide with the writes of every log.
@@ -95,6 +96,11 @@ impl Gathering {
     pub fn overdue(&self, now: Instant) -> Duration {
         self.age(now).saturating_sub(HEARTBEAT_TIDE_INTERVAL)
     }
+}
+
+/// Whether the gatherer has yet to read every log since it took over.
+fn is_catching_up(header: &TideHeader) -> bool {
+    header.lineage.last().is_some_and(|ended| header.caught_up <= ended.tide)
 }
 
 #[cfg(test)]

@@ -113,8 +113,8 @@ impl SendWindow {
         }
     }
 
-    /// Releases what a tide with `vector` includes, and sets the window. The tide was due `at` that time,
-    /// so that neither a late tide nor a takeover makes the backlog old.
+    /// Releases what a tide with `vector` includes, and sets the window. A small tide counts `at` the
+    /// time when it was due, so that neither its delay nor a takeover makes the backlog old.
     pub fn on_tide(&mut self, vector: &VersionVector, at: Instant) {
         while let Some(first) = self.backlog.pop_front_if(|it| vector.includes(it.position)) {
             self.bytes -= first.bytes;

@@ -45,15 +45,8 @@ fn a_store_that_queues_gets_no_write_refused() {
 }
 
 #[test]
-fn a_quorum_that_queues_takes_three_quarters_of_the_writes() {
-    fails_at_most(300, Plan { quorum: true, ..Plan::default() }, &Region::ALL, 300);
-}
-
-/// Still open. A quorum's readers ask for each tide's twin too, so its queues grow faster.
-#[test]
-#[should_panic(expected = "requests a second")]
-fn a_quorum_that_queues_gets_no_write_refused() {
-    takes_every_write(Plan { quorum: true, ..Plan::default() }, &Region::ALL, 300);
+fn a_quorum_that_queues_takes_99_writes_in_100() {
+    fails_at_most(12, Plan { quorum: true, ..Plan::default() }, &Region::ALL, 300);
 }
 
 /// Still open. The queue is over a second long before the readers learn of the longer gap.
