@@ -4,14 +4,14 @@
 //! would then take that many times as long. So they share one download. Each still gets its own
 //! answer from the store, which must name the same revision.
 
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
 use object_store::ObjectMeta;
 use object_store::path::Path;
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::Notify;
 use tokio::time::timeout;
 
 use super::download::{DownloadWatch, Downloads, Fetched};
@@ -25,7 +25,25 @@ const MIN_SHARED_SIZE: u64 = 32 << 10;
 const SIGN_INTERVAL: Duration = Duration::from_millis(250);
 
 type Body = Versioned<Bytes>;
-type Outcome = watch::Sender<Option<Body>>;
+
+/// This is no `watch` channel, which wakes several waiters in an order that the simulator cannot replay.
+#[derive(Default)]
+struct Outcome {
+    /// Set when the download has ended, with or without a body.
+    body: OnceLock<Option<Body>>,
+    /// Signals that, and each sign of life.
+    changed: Notify,
+}
+
+/// Ends a shared download when it is dropped.
+struct Running(Arc<Outcome>);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.0.body.get_or_init(|| None);
+        self.0.changed.notify_waiters();
+    }
+}
 
 /// The large entries that one client is downloading.
 #[derive(Default)]
@@ -54,33 +72,35 @@ impl Downloads {
             let failure = || Error::Unreachable("a shared download has ended early".into());
             return self.wait(earlier).await.map(Fetched::Found).ok_or_else(failure);
         }
-        let outcome = Arc::new(Outcome::new(None));
-        self.shared.0.lock().push((object, Arc::downgrade(&outcome)));
+        let Running(outcome) = &Running(Arc::default());
+        self.shared.0.lock().push((object, Arc::downgrade(outcome)));
         loop {
             let Ok(result) = timeout(SIGN_INTERVAL, &mut download).await else {
-                outcome.send_replace(None);
+                outcome.changed.notify_waiters();
                 continue;
             };
             if let Ok(Fetched::Found(body)) = &result {
-                outcome.send_replace(Some(body.clone()));
+                outcome.body.get_or_init(|| Some(body.clone()));
             }
             return result;
         }
     }
 
-    fn find(&self, matches: impl Fn(&ObjectMeta) -> bool) -> Option<watch::Receiver<Option<Body>>> {
+    fn find(&self, matches: impl Fn(&ObjectMeta) -> bool) -> Option<Arc<Outcome>> {
         let mut running = self.shared.0.lock();
-        running.retain(|(_, outcome)| outcome.strong_count() > 0);
-        Some(running.iter().find(|(object, _)| matches(object))?.1.upgrade()?.subscribe())
+        running.retain(|(_, outcome)| outcome.upgrade().is_some_and(|it| it.body.get().is_none()));
+        running.iter().find(|(object, _)| matches(object))?.1.upgrade()
     }
 
     /// Whoever watches the caller's downloads sees the link's progress meanwhile, and no stall.
-    async fn wait(&self, mut outcome: watch::Receiver<Option<Body>>) -> Option<Body> {
-        while outcome.borrow_and_update().is_none() {
-            let before = self.received();
-            timeout(3 * SIGN_INTERVAL, outcome.changed()).await.ok()?.ok()?;
+    async fn wait(&self, outcome: Arc<Outcome>) -> Option<Body> {
+        loop {
+            let (changed, before) = (outcome.changed.notified(), self.received());
+            if let Some(body) = outcome.body.get() {
+                return body.clone();
+            }
+            timeout(3 * SIGN_INTERVAL, changed).await.ok()?;
             DownloadWatch::count(self.received() - before);
         }
-        outcome.borrow().clone()
     }
 }
