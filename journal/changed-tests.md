@@ -1650,3 +1650,15 @@ This has had no second reader yet.
 | `gatherers_that_die_during_a_long_upload_after_a_slow_download…` | Seeds 0 and 5 of 48 each have one takeover of over 2 s. They passed before flow control and the other late changes were merged. The cause was not traced. | **Looser.** The other 46 seeds run as before. Those two are an expected failure. |
 | `random_moves_keep_every_promise` | Seed 7 passes since a gatherer's tides are excused while no majority answers. That may be luck. | All 8 seeds are ordinary again. |
 | `commands_do_not_stall_beside_a_slow_or_destroyed_place` | Seed 4 took 24 s for 22, and passes since the same changes. The cause was not traced. | Unchanged. |
+
+## Every checked delete has an intent
+
+A write that comes just after such a delete now makes its condition false, so five scripts could no longer set up their case. This has had no second reader yet.
+
+| Test | What differs | Strictness |
+|---|---|---|
+| `delete_of_an_unchanged_row_erases_a_later_write`, `plain_write_waits_for_the_gatherer`, `write_with_if_exists_waits_for_the_gatherer` | A proxy shows when the delete is stamped. They took that for the moment of its arrival. | The same verdicts |
+| `overruled_write_erases_half_of_a_plain_one` | The same. The second write may now be refused. | The same verdict. Only an expiry can still reach rule D6b, which the laws and `overruled_write_takes_out` cover. |
+| `checked_delete_erases_a_waiting_conditional_write` | The delete may be refused. | The same verdict |
+| `checked_delete_overrules_a_write_with_if_exists` | It is fixed. The write may be refused, and the row must then be absent. | Stricter |
+| The simulator's oracle | It judges `unchanged_since` and `not_deleted_since`, and skips intents. | Stricter: no client's checked delete may erase a write that it has not seen. |

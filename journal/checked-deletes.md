@@ -53,20 +53,28 @@ Of 400 writes with `if_exists` beside the two commands, 34 were erased before, a
 There is one new timer. Logs are named to the gatherer, which seals the silent ones, only 2 s after the intent. To name them at once needs no timer, but would seal a whole far region that is slow for 2 s.
 To name none would stop the commands for `retire-after` whenever a replica has died.
 
-## What is left
+## Every such delete has an intent
 
-An application's delete without `pull=strong` is as before, and so is an expiry for a write that comes after the deadline.
+At first only a delete with `pull=strong` had one, and any other could still erase a saved write with `if_exists`, with no fault.
 Let the delete be answered without a message from the writer's replica, and the write without one from the gatherer. Each side then sees the same as in a run without the other, where it must succeed.
 But no order explains both answers: after the write the condition is false, and after the delete the row is absent. To keep the write would bring a deleted row back.
-So either every write with `if_exists` waits for the gatherer, or every such delete waits for all replicas. The caller can now choose the second.
-An independent test pointed out that the second adds no wait to any other write. So this is no limit, and stays a known issue until every such delete is strong.
+So either every write with `if_exists` waits for the gatherer, or every such delete waits for all replicas. The second adds no wait to a write in another row, and is now the only way.
+
+Rule W9, which made a write wait for its own replica's delete, is gone with its map of undecided deletes. The intent covers that replica too.
+The intent is now stamped in the step that judges the conditions, so a delete whose condition is false waits for nobody.
+
+**A row that the write deletes and does not test** had no intent, although its delete is a checked one. A change of that row ends the intent and leaves the condition true, so the delete must check that its intents are open, and store new ones.
+A row that changes every second can therefore starve such a write. To end those intents only by the tidemark would avoid that, but takes a second kind of intent.
+
+An expiry has no intent. It can overrule only a write that arrives after the deadline, and "the write, then the expiry" explains that.
 
 ## Tests
 
 The laws of `crdt` draw both kinds of write, and so do the simulator's runs with expiry. `fixed/checked_delete_erases_another_replicas_write.py` uses real processes.
 The planted bugs are `checked_delete_overrules`, `checked_delete_spares_all`, `checked_unset_wins` and `checked_unset_uncovers`. The laws catch each.
 `fixed/delete_prefix_erases_a_write_with_if_exists.py` runs both commands beside a far writer, and `fixed/intent_outlives_a_failed_replica.py` pauses and starts replicas.
-The planted bug of D6b is `overruled_write_takes_out`. The simulator's oracle does not know `unchanged_since`, so no simulation has intents.
+The planted bug of D6b is `overruled_write_takes_out`.
+[The model](../testing/models/intents.py) of W11 has 71,288 states, and each of its six switches erases a write. The scenarios of `checked_deletes` race 60 deletes against updates, also under faults, and the oracle checks that none is erased. The random runs have no such deletes.
 
 ## Counting overruled writes
 

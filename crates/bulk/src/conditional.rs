@@ -1,6 +1,6 @@
 //! Writes that count only if their rows are still as they were read.
 
-use tidemark_client::{Client, Code, Condition, Op, Pull, RowId, Saved, WriteError, WriteOptions};
+use tidemark_client::{Client, Code, Condition, Op, RowId, Saved, WriteError, WriteOptions};
 use tidemark_crdt::TideNo;
 
 use crate::Error;
@@ -20,14 +20,12 @@ pub(crate) enum Verdict {
     Contended,
 }
 
-/// A delete needs [`Pull::Strong`]. It then waits for every replica, and overrules none of their writes.
 pub(crate) async fn write_if(
     client: &mut Client,
     conditions: Vec<Condition>,
     ops: Vec<Op>,
-    pull: Pull,
 ) -> Result<Verdict, Error> {
-    let options = WriteOptions { only_if: Some(conditions), pull, ..WriteOptions::default() };
+    let options = WriteOptions { only_if: Some(conditions), ..WriteOptions::default() };
     verdict(client.write_with(ops, options).await)
 }
 

@@ -4,7 +4,7 @@ use std::pin::pin;
 
 use futures::TryStreamExt;
 use futures::future::try_join_all;
-use tidemark_client::{Client, Pull, RowId};
+use tidemark_client::{Client, RowId};
 use tidemark_crdt::limits;
 
 use crate::conditional::{MAX_ATTEMPTS, Verdict, WRITE_CONCURRENCY, unchanged, write_if};
@@ -70,7 +70,7 @@ async fn delete(mut client: Client, rows: &[RowId], start: &Start) -> Result<Vec
             )));
         }
         let deletes = untouched.iter().map(RowId::delete).collect();
-        match write_if(&mut client, conditions, deletes, Pull::Strong).await? {
+        match write_if(&mut client, conditions, deletes).await? {
             Verdict::Saved(_) => break,
             Verdict::False { tide, .. } => start.reach(tide).await?,
             Verdict::Contended => {}

@@ -1,6 +1,6 @@
 """A delete with `unchanged_since` erases no write with `not_deleted_since` at the same replica.
 
-The write waits for its session token while the delete is stamped. CONTROL=1 sends the write without
+The write waits for its session token while the delete arrives. CONTROL=1 sends the write without
 its condition."""
 
 import time
@@ -21,7 +21,7 @@ def write(change, test, tide, headers=None):
 
 
 def is_erased(key):
-    """None if the delete was not saved."""
+    """None if the delete was not judged."""
     far.write(op("set", key, "old", value=1))
     read, other = far.get(key, "pull=strong"), near.write(op("incr", "other", "n", by=1))
     if (read[0], other[0]) != (200, 200):
@@ -33,11 +33,11 @@ def is_erased(key):
         time.sleep(0.1)
         deleted = write(op("delete", key), "unchanged_since", tide)
     status, answer = far.get(key, "pull=strong")
-    if (deleted, status) != (200, 200):
+    if deleted not in (200, 409) or status != 200:
         return None
     return written.result() == 200 and answer["row"] is None
 
 
 found = [it for n in range(5) if (it := is_erased(f"row{n}")) is not None]
-premise(found, "a delete is saved")
+premise(found, "a delete is judged")
 verdict(any(found), f"{sum(found)} of {len(found)} deletes erased a saved write")

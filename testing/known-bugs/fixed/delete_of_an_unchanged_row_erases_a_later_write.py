@@ -7,12 +7,15 @@ import json
 import time
 from http.client import HTTPConnection
 
+from _deletes import send_until_stamped
+from proxy import Proxy
 from rig import Rig, op, premise, verdict
 
 rig = Rig("none", limit=120)
 rig.init()
 rig.compactor("c").ready()
-replica = rig.replica("a").ready()
+via = Proxy(rig)
+replica = rig.replica("a", env=via.env).ready()
 rows = ["plain", "keyed", "strong", "if_exists", "batch", "late"]
 
 
@@ -37,8 +40,10 @@ old = [op("set", key, "old", value=1) for key in [*rows, "other", "erased"]]
 premise(send(old)() == 200, "the rows are saved")
 tide = replica.get("plain", "pull=strong")[1]["version"]["tide"]
 unchanged = {"if": [{"table": "t", "key": key, "unchanged_since": tide} for key in rows]}
+delete = {"ops": [op("delete", key) for key in rows], **unchanged}
+release, deleted = send_until_stamped(via, replica, delete)
 rig.fault("c", delay_ms=400)
-deleted = send([op("delete", key) for key in rows], **unchanged)
+release()
 let_arrive()
 calls = {
     "plain": send(sets("plain")),

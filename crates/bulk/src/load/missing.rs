@@ -1,7 +1,7 @@
 //! Writing what the live rows lack of a write that may have been made before.
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tidemark_client::{Client, Pull, Row, RowId};
+use tidemark_client::{Client, Row, RowId};
 use tidemark_crdt::{Change, limits};
 
 use crate::conditional::{MAX_ATTEMPTS, Verdict, unchanged, write_if};
@@ -38,8 +38,7 @@ pub(super) async fn write_missing(
             let (mut client, group) = (client.clone(), group.to_vec());
             async move {
                 let conditions = group.iter().map(|(row, _)| unchanged(row, tide)).collect();
-                let verdict =
-                    write_if(&mut client, conditions, encode(&group), Pull::Recent).await?;
+                let verdict = write_if(&mut client, conditions, encode(&group)).await?;
                 let is_saved = matches!(verdict, Verdict::Saved(_));
                 Ok::<_, Error>(if is_saved { Vec::new() } else { group })
             }

@@ -17,7 +17,7 @@ use std::io;
 use std::pin::pin;
 
 use futures::{Stream, TryStreamExt, future};
-use tidemark_client::{Client, Pull, RowId};
+use tidemark_client::{Client, RowId};
 use tidemark_crdt::{RowValue, TideNo, limits};
 
 use self::deletes::Deletes;
@@ -204,11 +204,10 @@ impl<H: History, S: Fn(&Difference) -> io::Result<()>> Revert<'_, H, S> {
 /// Makes the changes of `step`, if there are any. Each write but the first is tied to the one before.
 async fn write(client: &mut Client, row: &RowId, step: &Step) -> Result<Verdict, Error> {
     let (mut deletes_tide, mut writes_tide) = (step.deletes_tide, step.writes_tide);
-    let pull = if step.difference.action == Action::Delete { Pull::Strong } else { Pull::Recent };
     for ops in Ops::split(row, step.difference.changes()) {
         let deletes = deletes_tide.map(|tide| not_deleted(row, tide));
         let conditions = deletes.into_iter().chain([unchanged(row, writes_tide)]).collect();
-        match write_if(client, conditions, encode(&ops.rows), pull).await? {
+        match write_if(client, conditions, encode(&ops.rows)).await? {
             // A concurrent delete may be in the same tide.
             Verdict::Saved(tide) => (deletes_tide, writes_tide) = (Some(tide - 1), tide),
             failed => return Ok(failed),
@@ -235,7 +234,7 @@ async fn write_to_busy_row(
         let changes_counters = ops.rows.iter().flat_map(|it| &it.1).any(changes_counter);
         let bounds = step.difference.counter_bounds(row).filter(|_| changes_counters);
         let conditions = [is_not_deleted.clone()].into_iter().chain(bounds).collect();
-        match write_if(client, conditions, encode(&ops.rows), Pull::Recent).await? {
+        match write_if(client, conditions, encode(&ops.rows)).await? {
             Verdict::Saved(_) => {}
             failed => return Ok(failed),
         }

@@ -1,9 +1,9 @@
 //! Two-phase deletes, which overrule no write at all (rule W11 in `docs/protocol.md`).
 //!
-//! A write with `if_exists` asks nobody, so a checked delete can overrule it while it is on its way.
-//! A *strong* checked delete rules that out. It first stores an *intent*, and waits until every log's
-//! floor has passed that. Each such write is then either in a tide, where it fails the delete's
-//! condition, or at a replica that knows of the intent, where it waits for the delete.
+//! A write with `if_exists` asks nobody, so a checked delete could overrule it while it is on its way.
+//! The delete therefore first stores an *intent*, and waits until every log's floor has passed that.
+//! Each such write is then either in a tide, where the delete sees it, or at a replica that knows of
+//! the intent, where it waits for the delete.
 //!
 //! An intent is the tombstone of a hidden row. It ends when the tidemark passes it, and the waiting
 //! delete holds the tidemark back. So it needs no timer, and leaves nothing behind after a crash.
@@ -11,64 +11,70 @@
 use std::time::Duration;
 
 use tidemark_crdt::{
-    Change, CommitMode, Delete, Op, Position, RowKey, Test, Tested, TideNo, changed_rows,
+    Change, CommitMode, Delete, Op, Position, RowKey, Tested, TideNo, changed_rows,
 };
 use tokio::time::Instant;
 
 use super::WriteRequest;
+use crate::Error;
 use crate::rows::with_rows;
 use crate::shared::Shared;
 use crate::state::{HeldStamp, State, Times};
-use crate::{Error, Pull};
 
 /// A live replica has answered an intent by then. The gatherer is asked to seal the others.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 
-impl<F> WriteRequest<'_, F> {
-    /// The rows whose deletes among `ops` need an intent, each with its `unchanged_since`.
-    fn rows_to_announce(&self, ops: &[Op]) -> Vec<(&RowKey, TideNo)> {
-        let is_deleted = |row| ops.iter().any(|op| op.change == Change::Delete && &op.row == row);
-        let conditions = self.precondition.conditions().iter();
-        let tested = conditions.filter_map(|it| match it.test {
-            Test::Unchanged { since } if is_deleted(&it.row) => Some((&it.row, since)),
-            _ => None,
-        });
-        tested.filter(|_| self.options.pull == Pull::Strong).collect()
-    }
-
-    /// Whether `ops` need no intents, or have some that last until a tide has decided the write.
-    pub(super) fn has_its_intents(&self, state: &State, ops: &[Op]) -> bool {
-        self.announced.get().is_some_and(|held| state.holds_tidemark_for(&held.stamp))
-            || self.rows_to_announce(ops).is_empty()
-    }
+/// The intents of one attempt of a conditional write.
+pub(super) struct Intents {
+    /// The rows of its checked deletes.
+    rows: Vec<RowKey>,
+    /// The stamp of its latest intents, which holds the tidemark back.
+    held: Option<HeldStamp>,
 }
 
-/// Stores the intents that `ops` need, if any, and returns whether it has. Every replica then knows of
-/// them, and the tides applied hold every write that was saved before the call.
-pub(super) async fn announce_deletes<F>(
-    shared: &Shared,
-    request: &WriteRequest<'_, F>,
-    ops: &[Op],
-) -> Result<bool, Error> {
-    let rows = request.rows_to_announce(ops);
-    let Some(since) = rows.iter().map(|&(_, since)| since).max() else { return Ok(false) };
-    // Any write after the intent's past must fail the condition, since it ends the wait of others.
-    let stamp = |state: &mut State| {
-        (state.header().tide >= since).then(|| stamp_intents(shared, state, request, &rows))
-    };
-    let stamped = shared.wait_until(request.stamp_by, stamp).await;
-    let Some((position, held)) = stamped.ok_or(Error::BehindSession)?? else { return Ok(false) };
+impl Intents {
+    pub fn of<F>(request: &WriteRequest<'_, F>, ops: &[Op]) -> Self {
+        let is_checked =
+            |op: &&Op| request.tested == Tested::Unchanged && op.change == Change::Delete;
+        Self { rows: ops.iter().filter(is_checked).map(|op| op.row.clone()).collect(), held: None }
+    }
 
-    let mut gathered = None;
-    let is_known_to_all = |state: &mut State| {
-        state.header().vector.includes(position).then_some(())?;
-        let (tide, at) = *gathered.get_or_insert((state.header().tide, Instant::now()));
-        (!awaits_floors(state, tide, at)).then_some(())
-    };
-    let known = shared.wait_until(request.stamp_by, is_known_to_all).await;
-    known.ok_or_else(|| shared.timeout_error())?;
-    request.announced.get_or_init(|| held);
-    Ok(true)
+    /// Whether no intent is needed, or each lasts until a tide has decided a write that is stamped now.
+    pub fn are_open(&self, state: &State) -> bool {
+        let are_open = |HeldStamp { stamp, .. }: &HeldStamp| {
+            // A change ends the wait of others. From the stamp on, the write's guards rule it out.
+            let is_unchanged = |row| state.layers().is_unchanged_since(row, stamp.past.seen);
+            state.holds_tidemark_for(stamp) && self.rows.iter().all(is_unchanged)
+        };
+        self.rows.is_empty() || self.held.as_ref().is_some_and(are_open)
+    }
+
+    /// Stamps new intents, and returns their segment. The replica must be known to take writes.
+    pub fn stamp(&mut self, shared: &Shared, state: &mut State) -> Result<Position, Error> {
+        let ops = self.rows.iter().map(|row| Op { row: row.intent(), change: Change::Delete });
+        let (times, now) = (Times::now(&shared.bucket, state.header()), Instant::now());
+        let held = state.note_arrival(times, now).ok_or(Error::NotReady)?;
+        let stamped =
+            state.stamp_write(ops.collect(), |_| CommitMode::default(), held.stamp.clone(), now);
+        self.held = Some(held);
+        Ok(stamped.ok_or(Error::NotReady)?.dot.position)
+    }
+
+    /// Waits until every replica knows of the intents in the segment at `position`. The tides applied
+    /// then hold every write that was saved before those were stamped.
+    pub async fn spread(
+        shared: &Shared,
+        position: Position,
+        deadline: Instant,
+    ) -> Result<(), Error> {
+        let mut gathered = None;
+        let is_known_to_all = |state: &mut State| {
+            state.header().vector.includes(position).then_some(())?;
+            let (tide, at) = *gathered.get_or_insert((state.header().tide, Instant::now()));
+            (!awaits_floors(state, tide, at)).then_some(())
+        };
+        shared.wait_until(deadline, is_known_to_all).await.ok_or_else(|| shared.timeout_error())
+    }
 }
 
 /// Whether any log's floor is below `tide`. Those are named to the gatherer if the wait `began` long ago.
@@ -82,31 +88,7 @@ fn awaits_floors(state: &mut State, tide: TideNo, began: Instant) -> bool {
     is_any_behind
 }
 
-/// Returns the intents' segment and stamp, or `None` if one of `rows` has changed already.
-fn stamp_intents<F>(
-    shared: &Shared,
-    state: &mut State,
-    request: &WriteRequest<'_, F>,
-    rows: &[(&RowKey, TideNo)],
-) -> Result<Option<(Position, HeldStamp)>, Error> {
-    shared.may_write(state, request.arrival.at)?;
-    if !rows.iter().all(|&(row, since)| state.layers().is_unchanged_since(row, since)) {
-        return Ok(None);
-    }
-    let ops = rows.iter().map(|(row, _)| Op { row: row.intent(), change: Change::Delete });
-    let held = state.note_arrival(Times::now(&shared.bucket, state.header()), Instant::now());
-    let held = held.ok_or(Error::NotReady)?;
-    let stamped = state.stamp_write(
-        ops.collect(),
-        |_| CommitMode::default(),
-        held.stamp.clone(),
-        Instant::now(),
-    );
-    Ok(Some((stamped.ok_or(Error::NotReady)?.dot.position, held)))
-}
-
-/// Waits until the tides have decided the checked deletes that could overrule `ops`: those of the own
-/// log (rule W9), and those with an intent.
+/// Waits until the tides have decided the checked deletes that could overrule `ops`.
 pub(super) async fn wait_for_checked_deletes<F>(
     shared: &Shared,
     request: &WriteRequest<'_, F>,
@@ -139,7 +121,7 @@ async fn wait_for_deletes(
     let began = Instant::now();
     let are_decided = |state: &mut State| {
         let Some((_, open)) = intents.iter().find(|(row, it)| is_open(state, row, it)) else {
-            return (!state.has_checked_delete(ops)).then_some(());
+            return Some(());
         };
         // Its replica may have given the delete up, or have died.
         state.request_home(open.position.log, Instant::now());

@@ -14,6 +14,7 @@ use tidemark_crdt::{Dot, LogId, Position, Seq, TideNo};
 use tokio::time::Instant;
 
 use super::clocks::LogClock;
+use super::conditions::is_intent;
 use super::keyed::Verdicts;
 use super::{Oracle, Promise, Violation, WriteId, ensure};
 use crate::machine::Process;
@@ -320,6 +321,7 @@ impl Oracle {
             let dot = Dot { position, index };
             match write.is_proposal() {
                 true => drop(self.undecided.insert(dot, write)),
+                false if is_intent(&write) => {}
                 false => drop(self.count(dot, write, None)?),
             }
         }

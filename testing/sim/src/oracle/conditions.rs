@@ -6,20 +6,38 @@
 //! on one thread. Where no unconditional write interferes, that is a linearization of all calls.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::slice;
 
 use tidemark_crdt::{
     Change, Condition, Decision, FailedCondition, GATHERER_LOG, Json, Op, Position, RowKey,
-    RowValue, Test, TideNo,
+    RowValue, Test, Tested, TideNo, Write,
 };
 
+use super::expiry::purged_row;
+use super::rows::Event;
 use super::writes::{Counted, Sent};
 use super::{Oracle, Violation, WriteId, WriteSet, ensure};
 
 /// Some rows of a database that has one thread.
 type Rows<'a> = BTreeMap<&'a RowKey, RowValue>;
 
+/// Whether `write` only announces a checked delete, and so changes no row.
+pub(super) fn is_intent(write: &Write) -> bool {
+    !write.ops.is_empty() && write.ops.iter().all(|op| RowKey::is_intent(op.row.as_bytes()))
+}
+
 impl Sent {
+    /// Whether the write deletes or unsets in a row that it tests for changes.
+    pub(super) fn takes_out_unchanged(&self) -> bool {
+        let takes_out = |op: &&Op| matches!(op.change, Change::Delete | Change::Unset { .. });
+        let tests = |it: &Condition, row: &RowKey| {
+            it.row == *row && matches!(it.test, Test::Unchanged { .. })
+        };
+        self.ops
+            .iter()
+            .filter(takes_out)
+            .any(|op| self.conditions.iter().any(|it| tests(it, &op.row)))
+    }
+
     /// The rows that the write tests or would change.
     fn named_rows(&self) -> impl Iterator<Item = &RowKey> {
         self.ops.iter().map(|op| &op.row).chain(self.conditions.iter().map(|it| &it.row))
@@ -92,9 +110,9 @@ impl Oracle {
         let stored = self.tide(tide).expect("it is stored").stored;
         ensure!(sent.asked.at <= stored, Conditions, "write {id} was decided before its call");
         if let Some(named) = it.false_in().filter(|&named| named != tide) {
-            let rows = self.rows_of(&sent.named_rows().collect(), before);
+            let told = it.false_condition();
             let is_true =
-                named == tide - 1 && first_false(&sent.conditions, &rows) == it.false_condition();
+                named == tide - 1 && self.first_false(&sent.conditions, before, told) == told;
             ensure!(is_true, Conditions, "the refusal of write {id} is untrue of tide {named}");
         }
         Ok(())
@@ -109,7 +127,8 @@ impl Oracle {
         }
         let named = sent.named_rows().collect();
         let mut rows = self.rows_of(&named, earlier);
-        let (told, truth) = (it.false_condition(), first_false(&sent.conditions, &rows));
+        let told = it.false_condition();
+        let truth = self.first_false(&sent.conditions, earlier, told);
         ensure!(
             told == truth && it.write.ops.is_empty() == told.is_some(),
             Conditions,
@@ -131,10 +150,72 @@ impl Oracle {
     /// held there is false only after an increment, so its row exists.
     pub(super) fn failed_on_missing_row(&self, id: WriteId, index: u64, past: &WriteSet) -> bool {
         let condition = self.sent[id].conditions.get(FailedCondition::from_code(index).index);
-        condition.is_none_or(|it| {
-            let rows = self.rows_of(&[&it.row].into(), past);
-            self.row(&it.row, past).is_none() && first_false(slice::from_ref(it), &rows).is_some()
+        condition.is_none_or(|it| self.row(&it.row, past).is_none() && !self.holds(it, past))
+    }
+
+    /// Checks that no client's checked delete overrules a write to a row of write `id` without having
+    /// seen it.
+    pub(super) fn check_checked_deletes(&self, id: WriteId) -> Result<(), Violation> {
+        let is_checked = |it: &&Event| {
+            it.is_delete()
+                && it.write.commit_mode.tested == Tested::Unchanged
+                && purged_row(&it.write).is_none()
+        };
+        for events in self.sent[id].ops.iter().filter_map(|op| self.events.get(&op.row)) {
+            for delete in events.iter().filter(is_checked) {
+                let is_erased = |it: &&Event| {
+                    it.id != delete.id && !it.is_delete() && !delete.saw(it) && delete.overrules(it)
+                };
+                let erased = events.iter().find(is_erased).map(|it| it.id);
+                ensure!(erased.is_none(), Conditions, "delete {} erases {erased:?}", delete.id);
+            }
+        }
+        Ok(())
+    }
+
+    /// The first of `conditions` that is false after `writes`. A replica that lacks the tides for a test
+    /// of changes calls it false, so such a test also is if a client was `told` so.
+    fn first_false(
+        &self,
+        conditions: &[Condition],
+        writes: &WriteSet,
+        told: Option<usize>,
+    ) -> Option<usize> {
+        conditions.iter().enumerate().position(|(index, it)| {
+            let needs_tides = matches!(it.test, Test::Unchanged { .. } | Test::NotDeleted { .. });
+            !self.holds(it, writes) || needs_tides && told == Some(index)
         })
+    }
+
+    fn holds(&self, Condition { row: key, test }: &Condition, writes: &WriteSet) -> bool {
+        let row = self.row(key, writes).unwrap_or_else(|| RowValue::empty(key));
+        let has_any_after = |tide, is_wanted: fn(&Event) -> bool| {
+            let later = writes.without(&self.writes_up_to(tide).expect("a read has named it"));
+            self.events_of(key, &later).any(is_wanted)
+        };
+        let if_absent = |field| (!row.registers.contains_key(field)).then_some(0);
+        let count = |field| row.counters.get(field).copied().or(if_absent(field));
+        // The workloads' numbers are integers.
+        let number = |value: &Json| value.as_str().parse::<i128>().ok();
+        let register = |field| row.registers.get(field).and_then(number);
+        match test {
+            Test::Row { exists } => (row != RowValue::empty(key)) == *exists,
+            Test::Register { field, exists } => row.registers.contains_key(field) == *exists,
+            Test::Equals { field, value } => row.registers.get(field) == Some(value),
+            Test::AtLeast { field, bound } => count(field).is_some_and(|it| it >= *bound),
+            Test::AtMost { field, bound } => count(field).is_some_and(|it| it <= *bound),
+            Test::RegisterAtLeast { field, bound } => {
+                register(field).is_some_and(|it| Some(it) >= number(bound))
+            }
+            Test::RegisterAtMost { field, bound } => {
+                register(field).is_some_and(|it| Some(it) <= number(bound))
+            }
+            Test::Member { field, member, exists } => {
+                row.sets.get(field).is_some_and(|set| set.contains(member)) == *exists
+            }
+            Test::Unchanged { since } => !has_any_after(*since, |_| true),
+            Test::NotDeleted { since } => !has_any_after(*since, Event::is_delete),
+        }
     }
 
     fn rows_of<'a>(&self, keys: &BTreeSet<&'a RowKey>, writes: &WriteSet) -> Rows<'a> {
@@ -158,36 +239,6 @@ fn must_see(op: &Op, earlier: &Change) -> bool {
         }
         _ => false,
     }
-}
-
-fn first_false(conditions: &[Condition], rows: &Rows) -> Option<usize> {
-    conditions.iter().position(|Condition { row: key, test }| {
-        let row = &rows[key];
-        let if_absent = |field| (!row.registers.contains_key(field)).then_some(0);
-        let count = |field| row.counters.get(field).copied().or(if_absent(field));
-        // The workloads' numbers are integers.
-        let number = |value: &Json| value.as_str().parse::<i128>().ok();
-        let register = |field| row.registers.get(field).and_then(number);
-        !match test {
-            Test::Row { exists } => (*row != RowValue::empty(key)) == *exists,
-            Test::Register { field, exists } => row.registers.contains_key(field) == *exists,
-            Test::Equals { field, value } => row.registers.get(field) == Some(value),
-            Test::AtLeast { field, bound } => count(field).is_some_and(|it| it >= *bound),
-            Test::AtMost { field, bound } => count(field).is_some_and(|it| it <= *bound),
-            Test::RegisterAtLeast { field, bound } => {
-                register(field).is_some_and(|it| Some(it) >= number(bound))
-            }
-            Test::RegisterAtMost { field, bound } => {
-                register(field).is_some_and(|it| Some(it) <= number(bound))
-            }
-            Test::Member { field, member, exists } => {
-                row.sets.get(field).is_some_and(|set| set.contains(member)) == *exists
-            }
-            Test::Unchanged { .. } | Test::NotDeleted { .. } => {
-                unreachable!("no workload tests tides")
-            }
-        }
-    })
 }
 
 fn apply(Op { row: key, change }: &Op, rows: &mut Rows) {

@@ -18,6 +18,7 @@ mod absences;
 mod ages;
 mod backlog;
 mod changing_places;
+mod checked_deletes;
 mod churn;
 mod clocks;
 mod cold_reads;

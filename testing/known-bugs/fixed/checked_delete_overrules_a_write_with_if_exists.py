@@ -1,4 +1,4 @@
-"""A delete with `unchanged_since` erases a write with `if_exists` that another replica has saved,
+"""A delete with `unchanged_since` erases no write with `if_exists` that another replica has saved,
 and that no tide has yet. CONTROL=1 sends the write without `if_exists`."""
 
 from _faults import CONTROL, start_gatherer
@@ -13,7 +13,8 @@ tide = far.get("k", "pull=strong")[1]["version"]["tide"]
 rig.fault("far", delay_ms=800)
 delete = {"if": [{"table": "t", "key": "k", "unchanged_since": tide}], "ops": [op("delete", "k")]}
 write = {"ops": [op("set", "k", "new", value=1)], "if_exists": not CONTROL}
-premise(near.api("POST", "/v1/write", delete)[0] == 200, "the delete is saved")
-premise(far.api("POST", "/v1/write", write)[0] == 200, "the write is saved")
-row = near.get("k", "pull=strong")[1]["row"]
-verdict(row is None, f"after a saved write, the row is {row}")
+deleted = near.api("POST", "/v1/write?timeout_ms=25000", delete, 40)[0]
+premise(deleted == 200, "the delete is saved")
+status = far.api("POST", "/v1/write?timeout_ms=25000", write, 40)[0]
+row = near.get("k", "pull=strong&timeout_ms=25000", timeout=40)[1]["row"]
+verdict((status == 200) == (row is None), f"the write got {status}, and the row is {row}")
