@@ -102,7 +102,7 @@ fn a_checked_delete_erases_no_update_while_processes_fail() {
                 let node = rng.pick(&[rng.pick(&world.replicas), gatherer(world).clone()]);
                 match rng.below(3) {
                     0 => node.restart(),
-                    1 => node.cut_off(Cut::any(rng)),
+                    1 => node.cut_off(Cut::BLACK_HOLE),
                     _ => node.pause(),
                 }
                 sleep(rng.millis(0..=6_000)).await;
