@@ -9,7 +9,7 @@ Two testers who had written none of the code tried `36f97ea4` on real processes,
 | A strong delete of a row with the longest key made its replica's log unreadable, with no fault. | An intent's key is two bytes longer than any that a segment may hold. | Fixed |
 | An abandoned intent beside a dead replica held up its row's writes with `if_exists` for 58 s. | The waiting write named only the intent's log to the gatherer. | Fixed: 5 s |
 | `changes` left out a `remove` with `if_exists` that followed an add in its tide. | Such a remove is applied only once its row is known to exist. | Fixed |
-| After an upgrade, a quorum's ungathered segments had no second object. | Nothing carries them, and old twins are no longer read. | [Fixed](bugs/upgrade_leaves_old_segments_without_a_second_object.md), unless a place is down during the upgrade |
+| After an upgrade, a quorum's ungathered segments had no second object. | Nothing carries them, and old twins are no longer read. | [Fixed](bugs/upgrade_leaves_old_segments_without_a_second_object.md), and [again](bugs/upgrade_misses_a_place_that_still_counts.md) for a place that fails during the upgrade |
 | An upgrade ignored an intact old twin of a damaged segment, and `repair` then gave its writes up. | Twins were copied only into free slots. | Fixed |
 | `repair` left a log's last carrier in one place. | It took that for a PUT on its way. | [Fixed](bugs/repair_leaves_a_lost_carrier_in_one_place.md) |
 | A damaged last carrier stops strong reads while its other holder is down. | It looks like a damaged segment whose carrier is lost. | **Open** |

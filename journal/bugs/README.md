@@ -551,6 +551,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [unpublished_move_makes_a_place_a_copy](unpublished_move_makes_a_place_a_copy.md) | A quorum's new place was refused as a copy |
 | [unread_answers_stop_reads](unread_answers_stop_reads.md) | A client that read nothing got other clients' scans refused |
 | [upgrade_leaves_old_segments_without_a_second_object](upgrade_leaves_old_segments_without_a_second_object.md) | After a quorum's upgrade, one lost object could cost saved writes |
+| [upgrade_misses_a_place_that_still_counts](upgrade_misses_a_place_that_still_counts.md) | A place that missed a quorum's upgrade denied saved writes |
 | [upgrade_refuses_a_quorum](upgrade_refuses_a_quorum.md) | `upgrade` refused a quorum |
 | [upgrade_waits_for_processes_of_format_3](upgrade_waits_for_processes_of_format_3.md) | `upgrade` from format 3 failed because of replicas that could no longer run |
 | [url_is_cut_at_hash](url_is_cut_at_hash.md) | A write to `s3://b/depot#2/trial` landed in `s3://b/depot#1/live` |

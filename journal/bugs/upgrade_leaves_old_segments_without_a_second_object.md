@@ -8,6 +8,6 @@
 
 **The test.** `testing/known-bugs/fixed/upgrade_leaves_old_segments_without_a_second_object.py`.
 
-**What is left.** A place that is down during the upgrade gets no copy. If it returns before the first new tide, another goes down, and the third loses such a segment, the bug is back. That case has no test.
+A place that missed those copies [could still deny the writes](upgrade_misses_a_place_that_still_counts.md).
 
 **Found by** an independent test of the quorum.

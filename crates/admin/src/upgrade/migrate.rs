@@ -13,6 +13,7 @@ use tidemark_places::Places;
 
 use super::features::{MAX_ATTEMPTS, TOO_SLOW};
 use super::fence::{End, examine_end, fence_old_processes};
+use super::old_twins::{copy_old_twins, mend_from_old_twins, spread_old_segments};
 use super::one_bucket::give_voter;
 use crate::store::Store;
 use crate::walk::Walk;
@@ -50,7 +51,11 @@ pub async fn migrate(places: &Places) -> Result<()> {
         if let Some(quorum) = store.quorum() {
             quorum.upgrade_marks().await?;
         }
-        check_tides(&store).await?;
+        let walk = check_tides(&store).await?;
+        // New processes may start as soon as the manifest is swapped, and read no old twin.
+        copy_old_twins(&store).await?;
+        mend_from_old_twins(&store, walk.decided()).await?;
+        spread_old_segments(&store, walk.decided()).await?;
     }
     // No process has run on a database that is not opened, and a seal would keep an import out.
     if !swap_manifest(&store).await?.opened {
@@ -82,7 +87,7 @@ pub(super) fn is_old(features: Features) -> bool {
 
 /// Fails if a tide is lost or damaged. Only the old program can rebuild every tide of its format,
 /// and the swap of the manifest would lock it out.
-async fn check_tides(store: &Store) -> Result<()> {
+async fn check_tides(store: &Store) -> Result<Walk> {
     let mut walk = Walk::to_end(store, &mut ()).await?;
     let mut grown = 0;
     // An old gatherer that still runs may keep ahead of this for ever.
@@ -98,7 +103,7 @@ async fn check_tides(store: &Store) -> Result<()> {
         }
         walk.resume(store, &mut ()).await?;
     }
-    Ok(())
+    Ok(walk)
 }
 
 async fn swap_manifest(store: &Store) -> Result<Arc<Manifest>> {

@@ -6,8 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_bucket::format::{Entry, Manifest, Segment, TideHeader, may_be_seal};
-use tidemark_bucket::{Bucket, Listed, ObjectKey, Prefix, Result};
-use tidemark_places::{Kind, Place};
+use tidemark_bucket::{Bucket, Error, Listed, ObjectKey, Prefix, Result};
+use tidemark_places::{Kind, Place, Quorum};
 
 use super::migrate::is_old;
 use crate::Store;
@@ -51,8 +51,9 @@ pub(super) async fn mend_from_old_twins(store: &Store, gathered: &TideHeader) ->
     mends.buffer_unordered(MAX_CONCURRENT_COPIES).try_collect().await
 }
 
-/// Stores each segment of an old log that `gathered` does not include in every place that answers. Nothing
-/// carries it, so only a third copy outlasts a lost object while a place is down.
+/// Stores each segment of an old log that `gathered` does not include in every place. Nothing carries it,
+/// so only a third copy outlasts a lost object while a place is down. A place that still lacks one would
+/// deny its writes, and so stops counting.
 pub(super) async fn spread_old_segments(store: &Store, gathered: &TideHeader) -> Result<()> {
     let Some(quorum) = store.places().several() else { return Ok(()) };
     let is_wanted = |key| match key {
@@ -63,21 +64,46 @@ pub(super) async fn spread_old_segments(store: &Store, gathered: &TideHeader) ->
     };
     let listings = store.ask(quorum, Kind::List, list_logs_and_copies).await?;
     let mut holders = BTreeMap::<_, usize>::new();
-    for object in listings.iter().flat_map(|(_, listed)| listed).filter(|it| is_wanted(it.key)) {
+    let listed = listings.iter().flat_map(|(_, listed)| listed);
+    for object in listed.filter(|it| is_wanted(it.key) && !may_be_seal(it.size)) {
         *holders.entry(object.key).or_default() += 1;
     }
-    holders.retain(|_, count| *count < listings.len());
-    let spread = |key| async move {
-        let held = store.read_each(quorum, key).await?;
-        let entry = held.iter().flat_map(|(_, it)| it).find(|it| it.holding == Holding::Entry);
-        for (place, _) in held.iter().filter(|(_, it)| it.is_none()) {
-            let Some(entry) = entry else { break };
-            place.bucket().create(key, entry.stored.value.clone()).await?;
-        }
-        Ok(())
+    let everywhere = quorum.places().len();
+    holders.retain(|_, count| *count < everywhere);
+    let spreads = stream::iter(holders.into_keys()).map(|key| spread(store, quorum, key));
+    let lacking: Vec<_> = spreads.buffer_unordered(MAX_CONCURRENT_COPIES).try_collect().await?;
+    match Vec::from_iter(BTreeSet::from_iter(lacking.concat()))[..] {
+        [] => Ok(()),
+        [place] => quorum.revoke_places(&[place]).await,
+        _ => Err(Error::Unreachable(
+            "two places cannot take the old replicas' last writes; run a compactor until a tide has them".into(),
+        )),
+    }
+}
+
+/// Copies the segment at `key` to the places in which that is free. Returns those that may still lack it.
+async fn spread(store: &Store, quorum: &Quorum, key: ObjectKey) -> Result<Vec<usize>> {
+    let held = store.read_each(quorum, key).await?;
+    let objects = || held.iter().flat_map(|(_, it)| it);
+    let Some(entry) = objects().find(|it| it.holding == Holding::Entry) else {
+        return Ok(Vec::new());
     };
-    let copies = stream::iter(holders.into_keys()).map(spread);
-    copies.buffer_unordered(MAX_CONCURRENT_COPIES).try_collect().await
+    let mut lacking = BTreeSet::from_iter(0..quorum.places().len());
+    for (place, object) in &held {
+        let has_it = match object {
+            // Damage is never taken for an absence.
+            Some(object) => matches!(object.holding, Holding::Entry | Holding::Damage),
+            None => {
+                place.bucket().create_or_get(key, &entry.stored.value).await? == entry.stored.value
+            }
+        };
+        if has_it {
+            lacking.remove(&place.index());
+        }
+    }
+    // Two seals show that it was never saved.
+    let seals = objects().filter(|it| matches!(it.holding, Holding::Seal | Holding::RepairSeal));
+    Ok(if seals.count() >= quorum.majority() { Vec::new() } else { Vec::from_iter(lacking) })
 }
 
 async fn list_logs_and_copies(place: Place) -> Result<Vec<Listed>> {

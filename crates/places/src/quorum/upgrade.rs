@@ -47,6 +47,12 @@ impl Quorum {
         self.vouch_for_addresses((0..pasts.len()).filter(|&it| !is_empty(it)).collect()).await
     }
 
+    /// Makes these places unsound, so that a compactor replaces them. The others must be a majority.
+    pub async fn revoke_places(&self, unfit: &[usize]) -> Result<()> {
+        let fit = (0..self.places().len()).filter(|it| !unfit.contains(it));
+        self.revoke_marks(fit.collect(), unfit).await
+    }
+
     /// An unfinished upgrade may have made the `unfit` places sound, and the old program gone on since.
     /// So the `fit` ones record a higher counter for each than it can have.
     async fn revoke_marks(&self, fit: Subset, unfit: &[usize]) -> Result<()> {
@@ -57,7 +63,7 @@ impl Quorum {
             return Ok(());
         }
         if all.iter().filter(|it| it.is_sound()).count() < self.majority() {
-            let why = "an earlier upgrade has left one place out, so both others must answer";
+            let why = "the upgrade has left one place out, so both others must answer";
             return Err(Error::Unreachable(why.into()));
         }
         // A place is at most one round ahead of the others.
