@@ -42,7 +42,7 @@ The places together act as one bucket, which may lose one object. [The model](..
 
 | Case | Why | State |
 |---|---|---|
-| A dead replica's last segment is damaged, and its other place is down. Strong reads wait for that place. | The buckets look the same as if its carrier had been lost too, and then its writes were saved. A flag that announces an empty carrier would tell the two apart. | **Open**, as with one bucket |
+| A dead replica's last segment is damaged, and its other place is down. Strong reads wait for that place. | The buckets look the same as if its carrier had been lost too, and then its writes were saved. A flag that announces an empty carrier would tell the two apart. | [That flag exists now](bugs/damaged_carrier_stops_a_quorum_without_one_place.md). **Open** for a busy log, and with one bucket |
 | `repair` leaves a log's last carrier in one place. | A twin showed that a place had held the object. Nothing shows that of a last carrier, so `repair` takes it for one that was never stored. Filling the free key is safe, and was not built. | **Open** |
 
 ## What else showed

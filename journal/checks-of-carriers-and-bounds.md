@@ -12,8 +12,8 @@ Two testers who had written none of the code tried `36f97ea4` on real processes,
 | After an upgrade, a quorum's ungathered segments had no second object. | Nothing carries them, and old twins are no longer read. | [Fixed](bugs/upgrade_leaves_old_segments_without_a_second_object.md), and [again](bugs/upgrade_misses_a_place_that_still_counts.md) for a place that fails during the upgrade |
 | An upgrade ignored an intact old twin of a damaged segment, and `repair` then gave its writes up. | Twins were copied only into free slots. | Fixed |
 | `repair` left a log's last carrier in one place. | It took that for a PUT on its way. | [Fixed](bugs/repair_leaves_a_lost_carrier_in_one_place.md) |
-| A damaged last carrier stops strong reads while its other holder is down. | It looks like a damaged segment whose carrier is lost. | **Open** |
-| `export` fails if the segment before a log's gap is lost while its other holder is down. | Not traced | **Open** |
+| A damaged last carrier stops strong reads while its other holder is down. | It looks like a damaged segment whose carrier is lost. | [Fixed](bugs/damaged_carrier_stops_a_quorum_without_one_place.md) for a carrier that is sent at once |
+| `export` fails if the segment before a log's gap is lost while its other holder is down. | It lacked the gatherer's rule for a silent place. | [Fixed](bugs/damaged_carrier_stops_a_quorum_without_one_place.md) |
 
 ## What held
 

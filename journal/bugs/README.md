@@ -79,6 +79,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [cut_emoji_spoils_a_parquet_column](cut_emoji_spoils_a_parquet_column.md) | One text with half an emoji made a Parquet export unreadable |
 | [cut_link_leaves_a_place_unswept](cut_link_leaves_a_place_unswept.md) | A cut link left a quorum's place unswept |
 | [cut_off_replica_floods_store](cut_off_replica_floods_store.md) | A cut-off replica flooded the store with connections |
+| [damaged_carrier_stops_a_quorum_without_one_place](damaged_carrier_stops_a_quorum_without_one_place.md) | A damaged carrier stopped a quorum while one place was down |
 | [damaged_copy_replaces_a_seal](damaged_copy_replaces_a_seal.md) | An old copy of a tide was put over the seal that had won its slot |
 | [damaged_local_disk_raises_bucket_alarm](damaged_local_disk_raises_bucket_alarm.md) | Damage to a replica's own disk raised the alarm for a corrupt bucket |
 | [damaged_local_snapshot_fails_reads](damaged_local_snapshot_fails_reads.md) | A quorum's replica went on reading a local snapshot that it had given up |

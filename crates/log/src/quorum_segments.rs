@@ -258,10 +258,18 @@ impl QuorumSegments {
             (Sealed, Sealed | Entry(..) | Damaged(_)) | (Damaged(_), Sealed) => {
                 return Ok(LogEnd::Closed);
             }
+            (Damaged(_), Free) if self.is_announced_empty(slot).await? => return Ok(LogEnd::Open),
             (Damaged(error), Free | Entry(..) | Damaged(_)) | (Free, Damaged(error)) => error,
             _ => return Ok(LogEnd::Open),
         };
         Ok(if self.is_swept(slot).await? { LogEnd::Filled } else { LogEnd::Lost(loss) })
+    }
+
+    /// Whether the segment before `slot` shows that this has no writes (rule Q4c).
+    async fn is_announced_empty(&self, slot: Position) -> Result<bool> {
+        let before = ObjectKey::Segment(Position { seq: slot.seq - 1, ..slot });
+        let verdict = self.quorum.probe_slot::<Segment>(before).await?;
+        Ok(matches!(verdict, Verdict::Entry(_, before, _) if before.is_next_empty))
     }
 
     async fn is_swept(&self, slot: Position) -> Result<bool> {

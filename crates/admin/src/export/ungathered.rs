@@ -284,7 +284,11 @@ impl Listing {
             Found::Free if seq == end.seq => Some(Witness::Acknowledged(seq)),
             Found::Free | Found::Corrupt(_) => None,
         };
-        last_stored(self.logs[&log].range(end.seq..).filter_map(witness)) >= end.seq
+        // A segment without its carrier was not saved. One lost object and a silent place can hide it.
+        let may_be_hidden = !self.store.unreached().is_empty()
+            && !matches!(slots.get(&end.next()), Some(Found::Segment(_)));
+        let stored = last_stored(self.logs[&log].range(end.seq..).filter_map(witness));
+        stored > end.seq || stored == end.seq && !may_be_hidden
     }
 }
 
@@ -311,8 +315,18 @@ async fn read(store: Store, position: Position) -> Result<(Position, Found)> {
         Ok(Some(Slot::Filled(segment))) => Found::Segment(segment),
         Ok(Some(Slot::Sealed(seal))) => Found::Seal(seal),
         Ok(None) => Found::Free,
+        Err(BucketError::Corrupt { .. }) if is_hidden_carrier(&store, position).await => {
+            Found::Free
+        }
         Err(BucketError::Corrupt { why, .. }) => Found::Corrupt(why),
         Err(error) => return Err(error.into()),
     };
     Ok((position, found))
+}
+
+/// Whether a place is silent, and the damaged `slot` is known to have had no writes (rule Q4c).
+async fn is_hidden_carrier(store: &Store, slot: Position) -> bool {
+    let before = ObjectKey::Segment(Position { seq: slot.seq.saturating_sub(1), ..slot });
+    !store.unreached().is_empty()
+        && matches!(store.read_slot::<Segment>(before).await, Ok(Some(Slot::Filled(it))) if it.is_next_empty)
 }

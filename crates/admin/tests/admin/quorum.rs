@@ -8,7 +8,7 @@ use futures::future::join_all;
 use object_store::ObjectStore;
 use object_store::memory::InMemory;
 use tidemark_admin::repair::{Consent, Remedy, repair};
-use tidemark_bucket::format::{Manifest, PlaceInfo, Seal, TideId};
+use tidemark_bucket::format::{Manifest, PlaceInfo, Seal, Segment, TideId};
 use tidemark_bucket::{Bucket, Env, Nonce, ObjectKey, Prefix};
 use tidemark_places::Places;
 use tokio::time::{Instant, sleep};
@@ -157,12 +157,49 @@ async fn a_segment_that_no_place_shows_costs_only_its_own_writes() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_damaged_last_carrier_stops_no_export_while_its_other_place_is_down() {
+    let rig = Rig::new().await;
+    let carrier = ObjectKey::Segment(rig.ungathered[2].next());
+    rig.lose(&[2], carrier).await;
+    rig.damage(&[0], carrier).await;
+    rig.cut_off(Some(1));
+    assert_eq!(rig.exported().await.unwrap(), WHOLE);
+
+    // The same damage to a segment with writes, whose carrier is lost, may hide saved writes.
+    let last = ObjectKey::Segment(rig.ungathered[2]);
+    rig.lose(&[0], carrier).await;
+    rig.lose(&[2], last).await;
+    rig.damage(&[0], last).await;
+    assert!(rig.exported().await.unwrap_err().to_string().contains(&last.to_string()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_segment_before_a_gap_stops_no_export_while_its_other_place_is_down() {
+    let rig = Rig::new().await;
+    let (lost, header) = (rig.ungathered[2].next(), rig.manifest().await.header.clone());
+    let (behind_gap, empty) = (lost.next().next(), Segment::empty(header.id()));
+    let store_witness = async |acknowledged| {
+        let bytes = Segment { acknowledged, ..empty.clone() }.encode(behind_gap);
+        rig.direct(0).put(ObjectKey::Segment(behind_gap), bytes).await.unwrap();
+    };
+    rig.lose(&[0, 2], ObjectKey::Segment(lost)).await;
+    rig.cut_off(Some(1));
+    store_witness(lost.seq).await;
+    assert_eq!(rig.exported().await.unwrap(), WHOLE);
+
+    // The gap was filled too, so the lost segment was saved.
+    store_witness(lost.seq + 1).await;
+    let error = rig.exported().await.unwrap_err().to_string();
+    assert!(error.contains(&ObjectKey::Segment(lost).to_string()), "{error}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_log_ends_at_the_seal_of_a_repair_although_a_later_segment_shows_a_hole() {
     for down in ANY_DOWN {
         let rig = Rig::new().await;
         let (last, header) = (rig.ungathered[2], rig.manifest().await.header.clone());
-        let empty = tidemark_bucket::format::Segment::empty(header.id());
-        let witness = tidemark_bucket::format::Segment { acknowledged: last.seq, ..empty };
+        let empty = Segment::empty(header.id());
+        let witness = Segment { acknowledged: last.seq, ..empty };
         for bucket in ALL.iter().map(|&place| rig.direct(place)) {
             bucket.put(ObjectKey::Segment(last.next()), witness.encode(last.next())).await.unwrap();
         }

@@ -32,6 +32,7 @@ pub fn encoded() -> [Bytes; 17] {
         carried: Vec::new(),
         awaited_homes: vec![4],
         next_places: 0b101,
+        is_next_empty: false,
         send_timing: SEND_TIMING,
         wall_clock_ms: 1_800_000_000_050,
         acknowledged: 15,

@@ -76,6 +76,7 @@ impl Log {
             == Segment {
                 carried: segment.carried.clone(),
                 next_places: segment.next_places,
+                is_next_empty: segment.is_next_empty,
                 ..first
             }
     }
@@ -99,9 +100,11 @@ impl Log {
         let (Ok(Some(carrier)), Ok(Some(before))) = (self.segment(at), self.segment(before)) else {
             return true;
         };
-        // The places of the next segment are only a hint, which no carrier repeats.
-        carrier.previous(at).ok().flatten()
-            == Some(Segment { carried: Vec::new(), next_places: 0, ..before })
+        let is_as_announced = !before.is_next_empty || carrier.writes.is_empty();
+        // No carrier repeats what a segment says about the next.
+        let carried =
+            Segment { carried: Vec::new(), next_places: 0, is_next_empty: false, ..before };
+        is_as_announced && carrier.previous(at).ok().flatten() == Some(carried)
     }
 
     /// The segment after those that count, if its slot or the next has had it.

@@ -305,6 +305,26 @@ fn a_log_does_not_end_at_a_damaged_segment_while_its_other_place_is_silent() {
 }
 
 #[test]
+fn a_log_ends_at_a_damaged_empty_carrier_while_its_other_place_is_silent() {
+    run_scenario(quorum(), async |world| {
+        settle(world).await?;
+        let at = save_out_of_the_gatherers_sight(world).await;
+        world.bucket(London).damage(ObjectKey::Segment(at.next()), Damage::FlippedBit);
+        world.bucket(Sydney).link().cut_off(Cut::BLACK_HOLE);
+        world.compactors[0].resume();
+        let mut client = world.client();
+        client.timeout = secs(20);
+        let read = client.read(&world.replicas[0], vec![key("a")], Pull::Strong).await;
+        assert!(read.unwrap().value[0].is_some());
+        let is_retired = || world.newest_tide().vector.is_retired(at.log);
+        expect(world, secs(20), "the log is retired", is_retired).await?;
+        world.bucket(Sydney).heal();
+        world.replicas[2].start();
+        world.quiesce().await
+    });
+}
+
+#[test]
 fn a_replica_that_starts_beside_a_slow_place_does_not_take_it_for_a_far_one() {
     run_scenario(quorum(), async |world| {
         settle(world).await?;
