@@ -4,7 +4,7 @@
 
 **Cause.** The places looked as if a segment with saved writes had been damaged, and its carrier lost. At a gap, the export took an acknowledged segment for a saved one, which the gatherer does only if every place answers.
 
-**Fix.** A segment announces an empty carrier that is cut with it (rule Q4c), for three bytes. The export has the gatherer's rule for gaps.
+**Fix.** A segment announces an empty carrier that is cut with it (rule Q4c), for three bytes. The gatherer then seals the log at once: a first version waited for `retire-after`, and by then the announcement had been swept. The export has the gatherer's rule for gaps.
 
 | Other option | Why not |
 |---|---|

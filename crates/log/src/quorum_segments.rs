@@ -49,6 +49,8 @@ pub(crate) struct QuorumSegments {
 struct Known {
     /// The last segment that was read, and the places that it names.
     newest: (Seq, Subset),
+    /// The last slot that the segment before it has announced as empty.
+    empty: Seq,
     /// The last slot that any segment shows to have been stored.
     acknowledged: Seq,
     /// Probes go to every place until one finds the end of the log after this time. A false 404 would
@@ -56,7 +58,7 @@ struct Known {
     ask_all_until: Option<Instant>,
     /// For each place, how many probes in a row were late although it answers, and when the last was.
     late: [Option<(u32, Instant)>; 3],
-    /// Whether this reader may have put a seal beside a segment, or has fenced the owner.
+    /// Whether this reader may have put a seal beside a segment, has fenced the owner, or must seal now.
     has_begun_to_seal: bool,
 }
 
@@ -166,6 +168,9 @@ impl QuorumSegments {
     fn note_segment(&self, seq: Seq, segment: &Segment) {
         let mut known = self.known.lock();
         known.acknowledged = known.acknowledged.max(segment.acknowledged);
+        if segment.is_next_empty {
+            known.empty = known.empty.max(seq + 1);
+        }
         if seq > known.newest.0 {
             known.newest = (seq, Subset(segment.next_places));
         }
@@ -258,7 +263,11 @@ impl QuorumSegments {
             (Sealed, Sealed | Entry(..) | Damaged(_)) | (Damaged(_), Sealed) => {
                 return Ok(LogEnd::Closed);
             }
-            (Damaged(_), Free) if self.is_announced_empty(slot).await? => return Ok(LogEnd::Open),
+            (Damaged(_), Free) if self.is_announced_empty(slot).await? => {
+                // The announcement will be swept, and then only a seal lets another gatherer end the log.
+                self.known.lock().has_begun_to_seal = true;
+                return Ok(LogEnd::Open);
+            }
             (Damaged(error), Free | Entry(..) | Damaged(_)) | (Free, Damaged(error)) => error,
             _ => return Ok(LogEnd::Open),
         };
@@ -267,6 +276,9 @@ impl QuorumSegments {
 
     /// Whether the segment before `slot` shows that this has no writes (rule Q4c).
     async fn is_announced_empty(&self, slot: Position) -> Result<bool> {
+        if self.known.lock().empty == slot.seq {
+            return Ok(true);
+        }
         let before = ObjectKey::Segment(Position { seq: slot.seq - 1, ..slot });
         let verdict = self.quorum.probe_slot::<Segment>(before).await?;
         Ok(matches!(verdict, Verdict::Entry(_, before, _) if before.is_next_empty))

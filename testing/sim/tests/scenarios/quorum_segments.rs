@@ -1,6 +1,7 @@
 //! The replicas' logs, the join requests and the files in a quorum.
 
 use tidemark_bucket::ObjectKey;
+use tidemark_bucket::format::{Entry, Segment};
 use tidemark_crdt::Position;
 use tidemark_replica::Pull;
 use tidemark_sim::Region::{London, Sydney, UsEast};
@@ -321,6 +322,32 @@ fn a_log_ends_at_a_damaged_empty_carrier_while_its_other_place_is_silent() {
         world.bucket(Sydney).heal();
         world.replicas[2].start();
         world.quiesce().await
+    });
+}
+
+/// Still open. The places look as in `a_log_does_not_end_at_a_damaged_segment…`.
+#[test]
+#[should_panic(expected = "the log is retired")]
+fn a_log_ends_at_a_damaged_unsaved_segment_while_its_other_place_is_silent() {
+    run_scenario(quorum(), async |world| {
+        settle(world).await?;
+        let (sydney, gatherer) = (&world.replicas[2], &world.compactors[0]);
+        let log = sydney.home().unwrap();
+        sydney.link_to(UsEast).cut_off(Cut { reads: false, writes: true, silent: false });
+        gatherer.pause();
+        sydney.lose_requests(|it| {
+            matches!(it, Request::Put { key, bytes, .. }
+                if Segment::decode(*key, bytes.clone()).is_ok_and(|it| it.writes.is_empty()))
+        });
+        world.client().write(sydney, set("a", "booked")).await.unwrap_err();
+        sydney.kill();
+        let is_of_log = |key: &ObjectKey| matches!(key, ObjectKey::Segment(at) if at.log == log);
+        let last = world.bucket(London).objects().into_iter().filter(is_of_log).max().unwrap();
+        world.bucket(London).damage(last, Damage::FlippedBit);
+        world.bucket(Sydney).link().cut_off(Cut::BLACK_HOLE);
+        gatherer.resume();
+        let is_retired = || world.newest_tide().vector.is_retired(log);
+        expect(world, secs(30), "the log is retired", is_retired).await
     });
 }
 
