@@ -1463,7 +1463,7 @@ Each was replaced together with the fix of its bug. The last column is the verdi
 | `a_place_that_refuses_writes_is_not_spare` | The round of the counters now reports the refusal. | Second reading: as strict. The assertion on the spare places is the same. |
 | The oracle of mirrors | An operator may store a mark in a mirror, as a move to a quorum does before it begins. | Second reading: looser only by the operator's marks, and right. |
 | The simulator's oracle (`rows.rs`), and that of the laws of `crdt` | They follow [rule D6](checked-deletes.md): a checked delete spares a plain write that it has not seen. The law on the order of logs keeps a checked delete first in its tide. | Second reader: as exact, under the new rule. A plain write that they let vanish must now show, and one that an overruled write has seen must still vanish. The simulator's took a write's mark from the stored write, so it now also checks that against the request. No simulated workload has `unchanged_since`, so only the laws check D7. |
-| Both oracles, again | They order registers by [logical time](one-order.md), and know `unset_counter`. The simulator's demands in every run that a write comes after all that it has seen, and with right clocks that no time is raised. In the laws, a checked unset uncovers no loser. Runs of the kind `conditions` draw two more tests and one more operation, so their seeds differ. | Stricter. Second reading: stricter, and right. The order is now demanded with wrong clocks too. But both let an overruled write replace what it has seen, which [is a known issue](checked-deletes.md#what-is-left), so neither can show that. |
+| Both oracles, again | They order registers by [logical time](one-order.md), and know `unset_counter`. The simulator's demands in every run that a write comes after all that it has seen, and with right clocks that no time is raised. In the laws, a checked unset uncovers no loser. Runs of the kind `conditions` draw two more tests and one more operation, so their seeds differ. | Stricter. Second reading: stricter, and right. The order is now demanded with wrong clocks too. But both let an overruled write replace what it has seen, which [is a known issue](checked-deletes.md#every-such-delete-has-an-intent), so neither can show that. |
 | `wrong_clock_lets_half_a_write_win.py`, `revert_leaves_a_new_counter_at_zero.py` | Both passed on real processes, and gave way to a scenario and to a line in the test of `revert`. | No second reader yet. |
 
 ## Lost tides are made again from their cuts

@@ -7,7 +7,7 @@ An independent test of [checked deletes](checked-deletes.md), [the one order](on
 | Find | State |
 |---|---|
 | A library got `row_deleted` needlessly after a busy event loop. | [Fixed](bugs/late_answer_dates_a_key_early.md) |
-| An overruled write with `if_exists` erases half of a plain write. | [Open](checked-deletes.md#what-is-left) |
+| An overruled write with `if_exists` erases half of a plain write. | [Open](checked-deletes.md#every-such-delete-has-an-intent) |
 | If a write tests one row with `unchanged_since`, its delete of another row spares concurrent writes too. | That is rule D6. The manual now says so. |
 | A delayed `unset` or `remove` gets `row_deleted`, although it could bring no row back. | Left: it is as documented. |
 | One cell such as `+1.4155551234` makes a CSV column of telephone numbers a column of numbers. They lose their `+`, with no note. | Left: it is as documented, and a longitude looks the same. |

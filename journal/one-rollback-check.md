@@ -48,7 +48,7 @@ That replaces the check after the swap and its undo. It costs one more PUT for e
 
 ## What is left
 
-**One replica of 30 can be late.** In seed 5 of one phase of `all_of_a_large_fleet_stops_after_a_rollback…`, it is still examining the missing tides after 10 s. Why the signal did not stop it is not traced. A guess that it was stuck inside the hole led to a change that did not help.
+**One replica of 30 went on,** and even took over. [The gatherer had stopped without its signal](bugs/gatherer_stops_without_its_signal.md).
 
 **Writes that are reported as saved just after a rollback.** A PUT succeeds in a bucket that was rolled back, so only a read can tell. To be sure, each write would have to wait for a read that began after it, however slow.
 In a large fleet that doubles the requests for each segment, and in any fleet it stops writes whenever reads fail. So it is a limit: the replica stops and names the rows, `verify` complains, and `repair` restores them (`fixed/repair_restores_writes_saved_after_a_rollback.py`).

@@ -159,6 +159,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [gateway_404_stops_processes](gateway_404_stops_processes.md) | Processes exited while one gateway answered 404 |
 | [gateway_page_passes_for_a_users_file](gateway_page_passes_for_a_users_file.md) | A gateway's page passed for a file in a bucket |
 | [gatherer_stops_before_it_can_go_home](gatherer_stops_before_it_can_go_home.md) | A gatherer that changed its home stopped before it had its promise |
+| [gatherer_stops_without_its_signal](gatherer_stops_without_its_signal.md) | After a very short rollback, one replica of a large fleet went on |
 | [gatherer_with_most_reads_denied_offers_late](gatherer_with_most_reads_denied_offers_late.md) | A gatherer with a few lucky reads made offers too rarely for a far standby |
 | [gatherer_with_throttled_reads_stays](gatherer_with_throttled_reads_stays.md) | A gatherer whose reads alone get 503s keeps its role (open) |
 | [gatherers_on_slow_links_replace_each_other](gatherers_on_slow_links_replace_each_other.md) | On slow links, gatherers replaced each other for minutes |

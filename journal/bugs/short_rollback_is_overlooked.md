@@ -38,4 +38,4 @@ One seed of the quiet scenario met this by chance. That scenario now begins afte
 **Failed attempts.** The first sampled every tide on a throttled store too, and examined a missing one at the pace of periodic checks. One replica had not stopped after 10 s.
 It also took its samples from a `watch` channel, which can skip tides, and wakes several waiters in an order that the simulator cannot replay.
 
-**Left then.** A rollback could still fall between two samples of a large or throttled fleet. [The gatherer now checks every tide](../one-rollback-check.md). `all_of_a_large_fleet_stops_after_a_rollback…` still fails in one run.
+**Left then.** A rollback could still fall between two samples of a large or throttled fleet. [The gatherer now checks every tide](../one-rollback-check.md). `all_of_a_large_fleet_stops_after_a_rollback…` then [still failed in one run](gatherer_stops_without_its_signal.md).

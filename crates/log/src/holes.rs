@@ -17,8 +17,8 @@ use tidemark_bucket::{Bucket, Error, Nonce, ObjectKey, Result};
 
 use super::evidence::{LaterObjects, later_slots};
 use super::read_slot;
-use super::rollback::check_same_chain;
-use tidemark_places::{FreeSlot, read_copy, restore_slot, restore_slot_by};
+use super::rollback::{check_same_chain, leave_signal};
+use tidemark_places::{FreeSlot, Places, read_copy, restore_slot, restore_slot_by};
 
 /// Examines the slot that follows the tide `last` in the log of `term`, which was found free before
 /// this call, and fills it if the copies show that it has lost its tide or seal.
@@ -54,7 +54,7 @@ pub(super) async fn examine_as_reader(
     term: Nonce,
 ) -> Result<(FreeSlot, Option<TideId>)> {
     let bucket = &bucket.persistent();
-    let mut check = FreeSlotCheck::new(bucket, last, term);
+    let mut check = FreeSlotCheck { is_reader: true, ..FreeSlotCheck::new(bucket, last, term) };
     Ok((check.run(0).await?, check.free_later))
 }
 
@@ -120,6 +120,8 @@ struct FreeSlotCheck<'a> {
     last: &'a TideHeader,
     slot: TideId,
     expects_copies: bool,
+    /// A reader that finds a rollback leaves a signal, since its process may be the gatherer.
+    is_reader: bool,
     /// A later slot that was found free.
     free_later: Option<TideId>,
 }
@@ -127,7 +129,7 @@ struct FreeSlotCheck<'a> {
 impl<'a> FreeSlotCheck<'a> {
     fn new(bucket: &'a Bucket, last: &'a TideHeader, term: Nonce) -> Self {
         let slot = TideId { term, tide: last.tide + 1 };
-        Self { bucket, last, slot, expects_copies: false, free_later: None }
+        Self { bucket, last, slot, expects_copies: false, is_reader: false, free_later: None }
     }
 
     /// If the slot has a tide's copy, this also probes the copies of `later_copies` more slots.
@@ -212,6 +214,9 @@ impl<'a> FreeSlotCheck<'a> {
             && self.bucket.head(self.slot.key()).await?.is_none()
             && self.manifest().await?.header.tide < id.tide
         {
+            if self.is_reader {
+                leave_signal(&Places::from(self.bucket), id.term, id.tide).await;
+            }
             return Err(Error::Diverged(format!(
                 "the tide {key} is gone, and no snapshot covers it"
             )));

@@ -19,17 +19,18 @@ use std::time::Duration;
 
 use futures::future::{OptionFuture, try_join_all};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
-use tidemark_bucket::format::{Manifest, Slot, Tide, TideHeader, TideId, may_be_seal};
+use tidemark_bucket::format::{Manifest, Signal, Slot, Tide, TideHeader, TideId, may_be_seal};
 use tidemark_bucket::{
     Bucket, Error, Nonce, ObjectKey, Prefix, Priority, Result, TIDE_PREFIX_SHARDS, read_confirmed,
 };
-use tidemark_crdt::{LogId, Position, VersionVector};
-use tokio::time::{Instant, timeout_at};
+use tidemark_crdt::{LogId, Position, TideNo, VersionVector};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::evidence::later_slots;
-use tidemark_places::{read_copy, read_intact, second_keys};
+use tidemark_places::{Places, read_copy, read_intact, second_keys};
 
 const LIST_TIMEOUT: Duration = Duration::from_secs(1);
+const SIGNAL_TIMEOUT: Duration = Duration::from_secs(1);
 /// A store that throttles would need seconds for the probes, so it is asked to list this often.
 const MAX_THROTTLED_LISTINGS: usize = 4;
 /// The listing has room for this many copies of tides that lost their slots.
@@ -43,6 +44,13 @@ const MAX_UNLISTED_SLOTS: usize = 32;
 /// A far replica may have to probe many hundreds of slots before it can start.
 const PROBE_CONCURRENCY: usize = 128;
 const THROTTLED_PROBE_CONCURRENCY: usize = 32;
+
+/// Tells the readers of `term` that a rollback has taken this `tide`. The caller is about to halt, so a
+/// failure is ignored: the next gatherer finds the rollback too.
+pub(super) async fn leave_signal(places: &Places, term: Nonce, tide: TideNo) {
+    let key = ObjectKey::RolledBack(term);
+    timeout(SIGNAL_TIMEOUT, places.put_signal(key, Signal(tide as u32).encode(key))).await.ok();
+}
 
 /// Fails if the tide `known` and the last tide of the bucket's snapshot are in different chains.
 pub(super) fn check_same_chain(known: &TideHeader, snapshot: &TideHeader) -> Result<()> {

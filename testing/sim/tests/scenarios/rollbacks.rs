@@ -268,9 +268,7 @@ fn large_fleet() -> Plan {
     plan
 }
 
-/// Still open. In one run, a replica goes on for over 10 s.
 #[test]
-#[should_panic(expected = "has not stopped")]
 fn all_of_a_large_fleet_stops_after_a_rollback_that_comes_as_soon_as_a_write_is_gathered() {
     for phase in 0..12 {
         run_scenario(large_fleet(), async |it| all_stop_after_briefest_rollback(it, phase).await);
