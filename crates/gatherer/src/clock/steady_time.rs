@@ -5,11 +5,12 @@
 //! meanwhile tells them apart.
 
 use tidemark_bucket::format::{Clocks, Reading, TimeNote};
+use tidemark_bucket::timing::MAX_TIMER_DRIFT;
 use tokio::time::Instant;
 
 use super::OwnClocks;
 
-/// A clock has jumped if it gains this much at once. Rounding and late answers explain less.
+/// A clock has jumped if it gains this much on the timer. Rounding and late answers explain less.
 pub(super) const MIN_JUMP_S: u64 = 5;
 
 /// Follows the store's clock or this machine's, whichever has not jumped, and else the timer.
@@ -48,6 +49,12 @@ impl SteadyTime {
             (slowest_ms..clocks.store_ms).contains(&by_timer_ms) || is_steady(&slowest_ms);
         let otherwise_ms = if is_in_doubt { by_timer_ms } else { clocks.store_ms };
         let steady_ms = [clocks.store_ms, clocks.wall_ms].into_iter().find(is_steady);
+        // Small steps must add up to a jump, so a clock is followed no faster than a timer may drift.
+        let drift_ms = (timer - self.at).mul_f64(MAX_TIMER_DRIFT).as_millis() as u64;
+        let limit_ms = by_timer_ms.saturating_add(drift_ms);
+        if steady_ms.is_some_and(|ms| ms > limit_ms) {
+            return limit_ms / 1000;
+        }
         // While the timer alone counts, it does so from one moment, so that no rounding adds up.
         let time_ms = steady_ms.unwrap_or(otherwise_ms);
         if time_ms != by_timer_ms {

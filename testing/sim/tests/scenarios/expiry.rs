@@ -874,6 +874,24 @@ fn the_only_correct_clock_outlasts_its_log_after_a_short_jump_of_all_others() {
 }
 
 #[test]
+fn the_only_correct_clock_outlasts_its_log_while_all_others_step_ahead() {
+    run_scenario(expiring(), async |world| {
+        all_ready(world).await?;
+        let [us_east, _, sydney] = regions(world);
+        world.client().write(sydney, expires_in(world, "S1", 200)).await.unwrap();
+        sydney.pause();
+        for step in 1..=30 {
+            let others = world.nodes().filter(|it| it.name() != sydney.name());
+            others.for_each(|node| node.skew_clock(step * 3000));
+            world.skew_store_clock(step * 3000);
+            sleep(secs(6)).await;
+        }
+        assert!(shows(world, us_east, "S1").await, "a row has expired early");
+        Ok(())
+    });
+}
+
+#[test]
 fn the_only_correct_clock_outlasts_its_log_if_all_others_restart_after_their_jump() {
     run_scenario(expiring(), async |world| {
         all_ready(world).await?;
