@@ -1662,3 +1662,16 @@ A write that comes just after such a delete now makes its condition false, so fi
 | `checked_delete_erases_a_waiting_conditional_write` | The delete may be refused. | The same verdict |
 | `checked_delete_overrules_a_write_with_if_exists` | It is fixed. The write may be refused, and the row must then be absent. | Stricter |
 | The simulator's oracle | It judges `unchanged_since` and `not_deleted_since`, and skips intents. | Stricter: no client's checked delete may erase a write that it has not seen. |
+
+## Fixed losses, and two old reproductions
+
+| Test | What differs | Strictness |
+|---|---|---|
+| `all_of_a_large_fleet_stops_after_a_rollback…`, `damaged_carrier_stops_a_quorum_without_one_place` | They were expected to fail, and must now pass. | Stricter |
+| `upgrade_leaves_old_segments_without_a_second_object` | Its set-up is shared with a new script. After a failure it prints less. | The same verdict |
+| The oracle's check of carriers | It ignores `is_next_empty`, which no carrier repeats, and checks that the flag is true. | Stricter |
+
+Two reproductions outside the repository still name the twins of segments. Both set up and pass on `79223a66`, since they also match the segment's own key.
+
+- `sweeper_deletes_the_last_copy` still reaches its case: the segment returns with its region, and stays. The scenarios of `last_copies` cover that.
+- `slow_check_passes_after_the_refill` no longer does, since a place is replaced and not refilled. It takes the next list's marks for the refill. `fixed/old_check_vouches_for_an_emptied_place.py` and the planted bugs `emptied_place_counts` and `lease_confirms` cover the check, and `models/replacement.py` the replacement. No test on real processes holds a check until the replacement has ended.

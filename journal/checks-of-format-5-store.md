@@ -51,5 +51,7 @@ The confirmed cases moved from the known issues to [the fault model's limits](..
 | An old manifest while LIST fails | Confirmed. Probes of the next generations might catch the script's case, but no number of them catches every gap. To wait for LIST would break the promise that a start needs none. |
 | [Clocks that creep ahead, or jump while no gatherer runs](bugs/row_expires_while_the_right_clock_is_paused.md#what-no-rule-fixes) | Confirmed. |
 | Clocks that jump by under a minute | **Not confirmed.** The gatherer's timer sees that jump. The minute is a choice, and an earlier version had 5 s. |
+| Clocks that step ahead by under 5 s at a time, read later by someone else | **Not confirmed,** and [fixed](bugs/row_expires_while_the_right_clock_is_paused.md#small-steps). One step may be a rounded `Date`, but their sum cannot. |
+| [A forced promotion](silent-mirrors.md#third-reading), read by the same | Confirmed. |
 | [A flood](bugs/whole_flood_closes_sent_requests.md) of TLS connections | Confirmed. The token comes after the handshake. |
 | A flood of plain HTTP/2, which is the script's case | **Not confirmed.** A client can send its first request with the preface. Its token could be decoded there, as it is for HTTP/1.1, and the script's flood sends no request at all. |

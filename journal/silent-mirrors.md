@@ -42,7 +42,7 @@ The cost is one GET at the start of a compactor whose home has moved, and one ev
 - An old process that reaches the old home but not the promoted mirror saves writes there until it reads the frozen manifest, which it does every 6 s. To it, that looks like the failure of a mirror, which must delay no write.
 - A quorum must start while one place is silent. So if its last place was promoted by force, and the other two return while that one is silent, a server starts on them. It exits when the third answers, now also after a 403.
 
-Both follow an operator's `--accept-loss`, and the writes stay in the old buckets. Second reading: both are described rightly, and stay a known issue.
+Both follow an operator's `--accept-loss`, and the writes stay in the old buckets. Second reading: both are described rightly.
 
 ### Why no rule fixes this
 
@@ -59,6 +59,15 @@ So one of three promises must go:
 | That a save in the old database is in the new one | `--accept-loss` | This is the choice. The writes stay in the old bucket. |
 
 The same holds for a quorum's last place. A quorum starts and saves while that place is silent, and its promotion waits for neither of the others.
+
+### Third reading
+
+Someone who had written neither the code nor the argument has checked it against both. It holds, so the case has moved to [the limits](../docs/fault-model.md#limits).
+
+- The known issue was about old buckets that *return*, and the argument about a cut. One might think that a process could wait for a mirror after an outage of its home. But the run in which the home returns while a mirror is down must save too, and looks the same.
+- A lease that the promotion waits for is the only fence that needs no answer from the home. It makes every write depend on a mirror, so it is a quorum by another name.
+- The argument does not cover the 6 s between the closing of the old home and an old process's next read of the manifest. Seals in the old logs would end that at once. They would only shorten the window, since the new compactors may be cut off from the old home for any time.
+- Only a home is closed (M15). A quorum's old places are not, and their processes stop only once the promoted place answers them. The manual now says so.
 
 ## A home that went back under an earlier release
 

@@ -26,4 +26,12 @@ Clocks and timers that creep ahead together look like one slow replica, which mu
 The first version continued any clock after any jump of 5 s. In a random run, clocks that had been set back were corrected while a replica died, and rows then stayed. So a clock that was set back is not continued.
 The second version did not continue one that was under a minute behind, since a continued clock misses the time of takeovers, and could then not tell that the others were back.
 The steady time misses none, so it now decides that for a short lead, and any jump of 5 s counts again (`the_only_correct_clock_outlasts_its_log_after_a_short_jump_of_all_others`).
-A smaller step cannot be told from a rounded `Date` and a late answer, and counts as creeping.
+
+## Small steps
+
+The argument was that a step of under 5 s cannot be told from a rounded `Date` and a late answer. That is true of one step. But those errors do not add up, and steps do, which the timer shows.
+The steady time followed each step, and so forgot it. With 3 s every 6 s, a row with 200 s to live was gone within 180 s (`the_only_correct_clock_outlasts_its_log_while_all_others_step_ahead`).
+
+It now follows a clock at most 1% faster than the timer, which is the drift that a sound timer may have. There is no new constant. The planted bug is `small_steps_are_followed`.
+The cost is that of any jump: if all clocks are corrected forward in steps, and a replica stops before it has confirmed that, rows are late by the sum for a day. A gatherer whose timer is over 1% slow can have the same effect.
+What stays a limit is a gain of under 1%, timers that creep too, and a jump that no gatherer has seen. A timer that is right could show the first only if no sound timer drifted.
