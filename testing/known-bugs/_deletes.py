@@ -10,7 +10,7 @@ PADDING = 20_000
 
 
 def send_until_stamped(via, replica, body):
-    """Sends the write `body` to a `replica` that uses the proxy `via`, and holds the PUT of its segment.
+    """Sends the write `body` to a `replica` that uses the proxy `via`, and holds its segment's PUT.
     Returns a function that lets the PUT go, and one that waits for the write's status."""
     is_stamped, may_go = threading.Event(), threading.Event()
 

@@ -1,7 +1,8 @@
 """Shared by the scripts beside it: a quorum of format 4 whose last saved writes are in no tide.
 
-It is the archive `format-4-last/quorum`, as it was 14 tides earlier. Segment 55 of log 5 is the log's
-last. Its plain writes are saved, in US-East and Sydney. It needs libfaketime, as testing/upgrade does.
+It is the archive `format-4-last/quorum`, as it was 14 tides earlier. Segment 55 of log 5 is the
+log's last. Its plain writes are saved, in US-East and Sydney. It needs libfaketime, as
+testing/upgrade does.
 """
 
 import json

@@ -1,12 +1,12 @@
 #!/usr/bin/env python3
 """Every reachable state of a checked delete beside a write with `if_exists` (rule W11).
 
-There are two logs, the deleter's and another. The write may go to either. A plain write to the row may
-come at any time, and leaves the delete's condition true, as when that tests another row. The deleter
-may give up. Its hold on the tidemark may also run out, or a write may wait for any time.
+There are two logs, the deleter's and another. The write may go to either, and may wait for any
+time. A plain write to the row may come at any time, and leaves the delete's condition true, as when
+that tests another row. The deleter's hold on the tidemark may end at any time.
 
-A tide takes one entry of one log. Each replica applies the tides in order, at its own pace. The promise is
-that the delete is never accepted unless it has seen the write, or the write has seen it.
+A tide takes one entry of one log. Each replica applies the tides in order, at its own pace. The
+promise is that the delete is never accepted unless it has seen the write, or the write has seen it.
 """
 
 from __future__ import annotations
@@ -52,7 +52,7 @@ class State(NamedTuple):
 
 
 def least(tides: tuple[Entry, ...], field: str) -> int:
-    """The lowest of the logs' last floors, or of their last `oldest_seen`, which is the tidemark."""
+    """The lowest of the logs' floors, or of their `oldest_seen`, which is the tidemark."""
     last = {it.log: getattr(it, field) for it in tides if it.kind == "empty"}
     return min(last.get(log, 0) for log in (0, 1))
 
@@ -131,7 +131,7 @@ def store_steps(s: State) -> Iterator[tuple[str, State]]:
 
 
 def broken(s: State) -> str | None:
-    """An update that is stamped is saved, and a delete that is accepted has seen all earlier tides."""
+    """A stamped update is saved, and an accepted delete has seen all earlier tides."""
     delete, update = number(s.tides, "delete"), number(s.tides, "update")
     is_erased = delete and s.writer == "done" and not 0 < update < delete
     return "a saved update is erased" if is_erased else None

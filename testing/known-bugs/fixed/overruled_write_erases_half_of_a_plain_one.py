@@ -1,5 +1,5 @@
-"""A plain write misses a delete with `unchanged_since`, and one with `if_exists` follows it. Whether
-the second is refused or saved, the first stays whole. CONTROL=1 leaves the second out."""
+"""A plain write misses a delete with `unchanged_since`, and one with `if_exists` follows it.
+Whether the second is refused or saved, the first stays whole. CONTROL=1 leaves the second out."""
 
 import time
 

@@ -4,7 +4,8 @@
 1. London, which lacks a saved segment, is down from `before` the upgrade, or goes down `during` it.
    Or the upgrade is `killed` as soon as it has changed the format.
 2. London returns. US-East loses that segment, and Sydney goes down.
-3. An export and strong reads may fail, but must be right if they do not. Sydney returns, and they must be.
+3. An export and strong reads may fail, but must not be wrong.
+4. Sydney returns, and strong reads must be right.
 
 CASES names some of the three. CONTROL=1 loses nothing.
 """
@@ -23,7 +24,7 @@ def upgrade(rig, case):
     has_begun = threading.Event()
 
     def at_london(request, forward):
-        if case == "before" or case == "during" and "logs" in request.path:
+        if case == "before" or (case == "during" and "logs" in request.path):
             has_begun.set()
         if has_begun.is_set():
             return None
