@@ -339,7 +339,9 @@ fn a_log_ends_at_a_damaged_unsaved_segment_while_its_other_place_is_silent() {
             matches!(it, Request::Put { key, bytes, .. }
                 if Segment::decode(*key, bytes.clone()).is_ok_and(|it| it.writes.is_empty()))
         });
-        world.client().write(sydney, set("a", "booked")).await.unwrap_err();
+        let mut client = world.client();
+        client.timeout = millis(500);
+        client.write(sydney, set("a", "booked")).await.unwrap_err();
         sydney.kill();
         let is_of_log = |key: &ObjectKey| matches!(key, ObjectKey::Segment(at) if at.log == log);
         let last = world.bucket(London).objects().into_iter().filter(is_of_log).max().unwrap();
