@@ -13,6 +13,7 @@
 //! A [`Tail`] reads one log in order. A [`TideReader`] reads the tides, from term to term, and
 //! a [`TideWriter`] stores those of one term.
 
+mod burst;
 mod chain;
 mod copies;
 mod delay;

@@ -9,6 +9,7 @@ use tidemark_bucket::format::{Entry, Slot};
 use tidemark_bucket::{Bucket, ObjectKey, Result};
 
 use super::read_slot;
+use super::schedule::Timed;
 
 /// Answers the probes of one log. A [`Bucket`] does so alone, and other sources ask several places.
 pub(crate) trait SlotSource<T>: Send + Sync {
@@ -28,17 +29,16 @@ pub(crate) trait SlotSource<T>: Send + Sync {
     /// What the slot `key` holds. `None` means that the reader should ask again later.
     fn fetch(self: Arc<Self>, key: ObjectKey) -> BoxFuture<'static, Result<Option<Slot<T>>>>;
 
-    /// As [`Self::fetch`], for the first probe of a slot that a steady log has almost surely filled. It
-    /// is sent `late_by` this much.
+    /// As [`Self::fetch`], for the first probe of a slot that a steady log is about to fill, or has.
     fn fetch_on_time(
         self: Arc<Self>,
         key: ObjectKey,
-        _late_by: Duration,
+        _: Timed,
     ) -> BoxFuture<'static, Result<Option<Slot<T>>>> {
         self.fetch(key)
     }
 
-    /// As [`Self::fetch_on_time`], for a probe that is so late that the next slots are due too.
+    /// As [`Self::fetch_on_time`], for a probe that is `late_by` so much that the next slots are due too.
     fn fetch_overdue(
         self: Arc<Self>,
         key: ObjectKey,
@@ -47,9 +47,14 @@ pub(crate) trait SlotSource<T>: Send + Sync {
         self.fetch(key)
     }
 
-    /// Whether a far reader gains from sending each such probe twice.
-    fn wants_hedges(&self) -> bool {
-        true
+    /// Whether [`Self::fetch_on_time`] sends the extra requests itself, so that no probe is repeated whole.
+    fn bursts(&self) -> bool {
+        false
+    }
+
+    /// The size of `entry` and the number of its readers, if those earn extra requests.
+    fn load(&self, _entry: &T) -> Option<(usize, usize)> {
+        None
     }
 
     /// The size of what the slot `key` holds.

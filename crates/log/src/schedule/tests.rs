@@ -94,7 +94,7 @@ impl Run {
 
     fn read(self) -> Outcome {
         let (entries, one_way) = (self.entries(), self.one_way);
-        let mut schedule = Schedule { hedges: self.hedges, ..Schedule::new(0, 32) };
+        let mut schedule = Schedule { extra_requests: self.hedges.into(), ..Schedule::new(0, 32) };
         let mut outcome = Outcome { waits: Vec::new(), requests: 0, downloads: 0 };
         let mut in_flight = std::collections::VecDeque::new();
         let mut fetched = vec![false; entries.len()];

@@ -117,6 +117,12 @@ fn is_idle_after(tide: &Tide) -> bool {
     tide.rows.is_none() && !tide.announcements.send_timing.steady && !tide.header.next_may_be_large
 }
 
+/// See [`SlotSource::load`]. Every replica has a log.
+fn load_of(tide: &Tide) -> Option<(usize, usize)> {
+    let rows = tide.rows.as_ref().filter(|_| !tide.header.next_may_be_large)?;
+    Some((rows.object().len(), tide.header.vector.logs.len()))
+}
+
 fn count_fallback(place: &str, reason: &'static str) {
     let place = place.to_owned();
     metrics::counter!("tidemark_place_fallbacks_total", "place" => place, "reason" => reason)

@@ -35,9 +35,11 @@ use super::absences::{Absences, Extent, Probed};
 use super::detour::Detour;
 use super::download::{download, download_settled, download_twin, probe_beyond, unless_late};
 use super::early::EarlyTides;
-use super::requests::{Answer, Expected, Lease, Request, wait_until};
+use super::requests::{Answer, Expected, Lease, Request};
 use super::sightings::{Held, Sighting, Sightings, settled_term, successor_at};
 use super::{Absence, TermSource};
+use crate::burst::wait_until;
+use crate::schedule::Timed;
 use crate::source::SlotSource;
 
 /// A tide that one place has had for this long is no longer expected in another.
@@ -235,7 +237,7 @@ impl QuorumTides {
         tide: TideNo,
         pair @ [near, witness]: [&Place; 2],
         counts: bool,
-        late_by: Option<Duration>,
+        timed: Option<Timed>,
     ) -> Result<Answers<Answer>> {
         let before = self.sightings.lock().of(tide);
         if before.first_sealed.is_some() {
@@ -246,9 +248,9 @@ impl QuorumTides {
         let (expected, indexes) =
             (if counts { Expected::Rare } else { *self.expected.lock() }, pair.map(Place::index));
         let [to_near, to_witness, to_third] =
-            expected.requests(pair, late_by.filter(|_| !is_overdue));
+            expected.requests(pair, timed.filter(|_| !is_overdue));
         let to_witness = if self.is_slow.load(Relaxed) { to_third } else { to_witness };
-        let confirms = !counts && !is_overdue && late_by.is_none() && self.take_turn_to_confirm();
+        let confirms = !counts && !is_overdue && timed.is_none() && self.take_turn_to_confirm();
         let to_third = if confirms { Request::Head } else { to_third };
         let request = move |index| match index {
             _ if index == indexes[0] => to_near,
@@ -296,8 +298,8 @@ impl QuorumTides {
         Ok(answers)
     }
 
-    /// See [`SlotSource::fetch_on_time`] for `late_by`.
-    async fn probe(&self, tide: TideNo, late_by: Option<Duration>) -> Result<Option<Tide>> {
+    /// See [`SlotSource::fetch_on_time`] for `timed`.
+    async fn probe(&self, tide: TideNo, timed: Option<Timed>) -> Result<Option<Tide>> {
         let (pair @ [near, witness], id, counts) =
             (self.pair(), self.id(tide), self.is_proven(tide));
         if counts && let Some(tide) = Box::pin(download_settled(near, id)).await {
@@ -310,7 +312,7 @@ impl QuorumTides {
         {
             return Ok(Some(tide));
         }
-        let answers = self.ask_pair(tide, pair, counts, late_by).await?;
+        let answers = self.ask_pair(tide, pair, counts, timed).await?;
         let at_near = answers.get(near.index()).map(|it| it.held);
         let first_held = self.sightings.lock().of(tide).first_held;
         let Some(first_held) = first_held else {
@@ -448,10 +450,9 @@ impl SlotSource<Tide> for QuorumTides {
     fn fetch_on_time(
         self: Arc<Self>,
         key: ObjectKey,
-        late_by: Duration,
+        timed: Timed,
     ) -> BoxFuture<'static, Result<Option<Slot<Tide>>>> {
-        async move { Ok(self.probe(number_of(key), Some(late_by)).await?.map(Slot::Filled)) }
-            .boxed()
+        async move { Ok(self.probe(number_of(key), Some(timed)).await?.map(Slot::Filled)) }.boxed()
     }
 
     /// A reader that is behind needs one request for a tide, since a later one will prove it.
@@ -476,9 +477,12 @@ impl SlotSource<Tide> for QuorumTides {
         .boxed()
     }
 
-    /// Where a near place has the bytes, no probe is worth sending twice.
-    fn wants_hedges(&self) -> bool {
-        self.quorum.can_miss() == 0
+    fn bursts(&self) -> bool {
+        self.quorum.can_miss() > 0
+    }
+
+    fn load(&self, tide: &Tide) -> Option<(usize, usize)> {
+        super::load_of(tide)
     }
 
     /// A probe misses only if two places lack the tide. One that has missed or forgotten old tides
