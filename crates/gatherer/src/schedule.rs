@@ -46,7 +46,7 @@ pub(crate) struct TideSchedule {
     steady_until: Instant,
     pub backpressure: Backpressure,
     pub idle_logs: IdleLogs,
-    /// The time from each recent tide's tick to its acknowledgement.
+    /// The time from each recent tide's tick until the first place had it.
     store_times: LatencyWindow,
     /// The last gatherer's jitter, which is the minimum until this one has measured its own.
     inherited_jitter: Duration,
@@ -146,7 +146,7 @@ impl TideSchedule {
         }
     }
 
-    /// Notes that the tide of `tick` was acknowledged at `stored`.
+    /// Notes that the tide of `tick` was in its first place at `stored`.
     pub fn stored(&mut self, tick: Instant, stored: Instant) {
         if tick - self.origin >= WARM_UP_TIME {
             self.store_times.record(stored - tick);

@@ -26,7 +26,7 @@ const MAX_UNANSWERED_CHECKS: usize = 4;
 /// A time in one process's dealings with one place, by each clock that can show a pause.
 #[derive(Clone, Copy, Debug)]
 pub struct Moment {
-    timer: Instant,
+    pub(super) timer: Instant,
     wall_ms: u64,
     /// How often the place's dates had shown time that both of those had missed.
     suspends: u64,

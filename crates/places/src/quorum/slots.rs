@@ -14,6 +14,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use tidemark_bucket::format::{Entry, Seal, Slot, may_be_seal};
 use tidemark_bucket::{Backoff, Error, ObjectKey, Result, read_confirmed};
+use tokio::time::Instant;
 
 use super::{Answers, Kind, Moment, Place, Purpose, Quorum, Subset};
 
@@ -71,6 +72,17 @@ impl Quorum {
         first: Subset,
         on_failure: impl Fn(),
     ) -> Filled {
+        self.fill_slot_timed(key, bytes, first, on_failure).await.0
+    }
+
+    /// As [`Self::fill_slot`], and also returns when the first place answered.
+    pub async fn fill_slot_timed(
+        &self,
+        key: ObjectKey,
+        bytes: Bytes,
+        first: Subset,
+        on_failure: impl Fn(),
+    ) -> (Filled, Instant) {
         let writer = self.writer_of(key);
         let put = |place: Place| {
             place.note_upload(key.and_any_twin().count() * bytes.len());
@@ -103,13 +115,16 @@ impl Quorum {
         loop {
             let answers =
                 self.ask_first(Kind::write_of(key), first, put, |it| outcome(it).is_some());
-            match answers.await.map(|it| (outcome(&it), it.count(|it| it.0 == Filled::Damaged))) {
-                Ok((Some(filled), _)) => return filled,
+            let answers = answers.await;
+            let times = answers.iter().flat_map(Answers::iter).map(|(_, it)| it.1.timer);
+            let answered = times.fold(Instant::now(), Instant::min);
+            match answers.map(|it| (outcome(&it), it.count(|it| it.0 == Filled::Damaged))) {
+                Ok((Some(filled), _)) => return (filled, answered),
                 Ok((None, 0)) => {
                     tracing::debug!(%key, "a place that has taken a slot is not sound");
                     on_failure();
                 }
-                Ok((None, _)) if has_met_damage => return Filled::Damaged,
+                Ok((None, _)) if has_met_damage => return (Filled::Damaged, answered),
                 // The bytes may have been damaged in transit.
                 Ok((None, _)) => has_met_damage = true,
                 Err(error) => {
