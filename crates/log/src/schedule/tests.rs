@@ -96,8 +96,8 @@ impl Run {
 
     fn read(self) -> Outcome {
         let (entries, one_way) = (self.entries(), self.one_way);
-        let mut schedule =
-            Schedule { hedges: self.hedges, max_burst: self.max_burst, ..Schedule::new(0, 32) };
+        let (extra_requests, max_burst) = (self.hedges.into(), self.max_burst);
+        let mut schedule = Schedule { extra_requests, max_burst, ..Schedule::new(0, 32) };
         let mut outcome = Outcome { waits: Vec::new(), requests: 0, downloads: 0 };
         let mut in_flight = std::collections::VecDeque::new();
         let mut fetched = vec![false; entries.len()];
