@@ -2,7 +2,17 @@
 
 import { type Json, stringifyJson } from "./json.js";
 import { Row, RowId, type Version } from "./model.js";
-import type { Answer, Digest, Fields, Op, Page, Saved, WatchEvent } from "./model.js";
+import type {
+  Answer,
+  Digest,
+  Fields,
+  Groups,
+  Op,
+  Page,
+  Saved,
+  Totals,
+  WatchEvent,
+} from "./model.js";
 import type * as options from "./options.js";
 import { complete, NO_VECTOR, type SentVersion } from "./vectors.js";
 
@@ -97,12 +107,27 @@ export function page(table: string, given: options.PageOptions): Call<Answer<Pag
 }
 
 export function queryPage(table: string, index: string, given: options.QueryPageOptions) {
-  const { after, limit } = given;
-  return query(table, index, given, { after, limit }, (body) => pageOf(table, body));
+  return query(table, index, given, paging(given), (body) => pageOf(table, body));
 }
 
 export function count(table: string, index: string, given: options.Selection) {
   return query(table, index, given, { count: true }, (body) => (body as { count: number }).count);
+}
+
+export function sum(table: string, index: string, given: options.SumOptions) {
+  // Without `sum`, a replica would answer with rows.
+  const summed = (given as Partial<options.SumOptions>).fields ?? [];
+  return { ...query(table, index, given, { sum: summed }, totalsOf), isSlow: true };
+}
+
+export function groups(table: string, index: string, given: options.GroupOptions) {
+  const sum = given.sum?.length === 0 ? undefined : given.sum;
+  const more = { ...paging(given), group: true, count: true, sum };
+  const call = query(table, index, given, more, (body): Groups => {
+    const { groups, next } = body as Groups;
+    return { groups: groups.map((group) => ({ value: group.value, ...totalsOf(group) })), next };
+  });
+  return { ...call, isSlow: true };
 }
 
 export function tables(given: options.ReadOptions): Call<Answer<string[]>> {
@@ -122,12 +147,21 @@ export function status({ signal }: options.CallOptions): Call<Record<string, Jso
   return { path: "/v1/status", params: {}, signal, decode, isSlow: false };
 }
 
-export function watch<S>(table: string, given: options.WatchOptions): Call<S> {
+/** A watch, which for a live query has only the rows that match, from the end of a tide. */
+export interface Watched extends options.WatchOptions {
+  readonly query?: options.Selection & { readonly index: string; readonly since: number };
+}
+
+export function watch<S>(table: string, given: Watched): Call<S> {
   const { prefix, rows, bookmark, signal } = given;
   const headers: Record<string, string> = { Accept: "text/event-stream" };
   if (bookmark !== undefined) headers["Last-Event-ID"] = bookmark;
   const [path, decode] = [tablePath(table, "watch"), (stream: unknown) => stream as S];
-  const params = { prefix, rows, shard: given.shard?.join("/") };
+  const { index, since, equals, from, to } = given.query ?? {};
+  const params: Params = { prefix, rows, shard: given.shard?.join("/"), index, since };
+  for (const [name, value] of Object.entries({ equals, from, to })) {
+    if (value !== undefined) params[name] = stringifyJson(value);
+  }
   return { path, params, headers, signal, decode, isSlow: true, isStream: true };
 }
 
@@ -148,6 +182,15 @@ function query<T>(
   const { equals, from, to, prefix } = given;
   const body = stringifyJson({ table, index, equals, from, to, prefix, ...more });
   return { ...reading("/v1/query", {}, given, value), body, index: `${table}.${index}` };
+}
+
+function paging({ after, limit, reverse }: options.QueryPageOptions): object {
+  return { after, limit, reverse };
+}
+
+function totalsOf(body: unknown): Totals {
+  const { count, sums = {}, skipped = {} } = body as Partial<Totals> & { count: number };
+  return { count, sums: bare(sums), skipped: bare(skipped) };
 }
 
 function reading<T>(

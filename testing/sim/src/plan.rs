@@ -83,6 +83,8 @@ pub struct Plan {
     pub ranks: f64,
     /// The secondary indexes of each replica that has [`Hold::All`].
     pub indexes: Vec<IndexDefinition>,
+    /// Whether the clients of those also ask for sums, groups and rows in reverse, and follow queries.
+    pub dashboards: bool,
 }
 
 /// Default settings, two compactors and a replica in each region, of which London's holds only hot
@@ -112,6 +114,7 @@ impl Default for Plan {
             expire: false,
             ranks: 0.0,
             indexes: Vec::new(),
+            dashboards: false,
         }
     }
 }
