@@ -46,7 +46,31 @@ The changes were measured in steps, on one or two seeds, and **none was switched
 | An overdue log is sealed | A resent write, when London falls silent | 6,194 | 5,529 |
 
 On real processes, [the return of US-East](../testing/known-bugs/fixed/returning_region_delays_others.py) under a light load left the slowest write at 0.63 to 0.70 s in seven runs, against 0.61 before it. It had taken over a second.
-**The loss itself has not been measured on real processes,** nor with more than 30 replicas.
+
+## The return, on real processes
+
+A quorum of 60 with `--fault kill:site:us-east@4s+17s`, three runs each, in seconds:
+
+| | Before these changes, `022beb02` | After them, `23d84efe` | Target |
+|---|---|---|--:|
+| The slowest write during the loss | 8.2 to 14.3 | 4.7 to 5.1 | 3 |
+| The visible p99 of the 20 s after the return | 2.6 to 3.9 | **5.6 to 8.6** | 1 |
+
+One run with 300 replicas on 24 machines looked the same: 5.0 s during the loss, and 9.4 s afterwards.
+
+**That second figure is the time that the slowest returning replica needs to catch up, less 10 s.** From then on the benchmark counts it as healthy, and every write waits for it.
+With 300 replicas it was ready after 18.5 s, and all late writes showed at that moment. The p99 of the saves in London and Sydney stayed at 0.5 s.
+Each returning replica sent up to 9,254 GETs on 1,087 new connections, and the fleet's GETs rose from 27,000 to 120,000 a second. So the time depends on the spare CPU of the replicas and the stores. Virtual time has no such cost, and showed 3.5 s.
+
+| Cause | Change |
+|---|---|
+| Nobody folded for 24 s, so the backlog had the whole outage and up to 10 s more. The region's own bucket lacks those tides. | A compactor that has replaced the epoch's holder as the gatherer claims the epoch at once, if the holder's place is silent. |
+| A tide of a backlog cost four requests to two places. It then had no proof for a moment, and the search for one sent six more. | After 24 tides in a row that it did not wait for, a reader sends one GET for each, and lets the later tides prove it. This has no new timer: it is what an overdue probe already did. |
+
+With 24 replicas on a busy machine, one run each, both changes together took a returning replica from 6,864 GETs on 1,108 connections to 3,073 on 548. Both builds were ready in 3.1 s there, with a p99 afterwards of 1.07 and 0.90 s.
+Why the earlier changes made the return worse was not isolated. One guess is that new logs used to slow the whole fleet's tides, which left more CPU for those who catch up.
+
+Two wrong leads: on a machine without spare cores, the load's own thread fell 1.8 s behind at the return, which looks like slow saves in every region. And the sheer number of calls that clients have kept waiting seemed to be the cause, but those end with the catch-up.
 
 ## An idle reader beside a silent place
 
@@ -78,7 +102,7 @@ The patient read of the votes and the later search for a lost tide are only reas
 With US-East gone, the chain has five round trips of 330 ms between London and Sydney, and the fence's 1.1 s. A write may be 0.4 s old when the region fails, and the manifest needs half a round trip more. That is 3.4 s, against a target of 3.
 
 When only the gatherer dies, its successor is chosen after 1.4 s, and Sydney then waits for uploads in slow start. When only its bucket falls silent, the tides land in time, but readers take a second longer to prove them.
-A resent write waits for the end of its home's log, which takes about six round trips after the place counts as down. Nobody claims the lost region's epoch before the usual 24 s.
+A resent write waits for the end of its home's log, which takes about six round trips after the place counts as down.
 
 A proposal from before the takeover holds up the rest of its log until the new term has read every other log (K10). With five proposals a second that added about 0.8 s.
 
@@ -88,7 +112,14 @@ Three runs of the suite miss a deadline, and lose nothing:
 - `moves`, seed 7. Both compactors die after many faults, and a replica begins its takeover only after 8.6 s.
 - `commands_do_not_stall…`, seed 4. `snapshot create` takes 24 s, against 22. It was not traced.
 
+With one bucket, two of 48 seeds of `every_gatherer_that_dies_after_a_slow_download…` take over in more than 2 s. In seed 0 the seal's first PUT lands 1.8 s after the death.
+The likely cause is the delay that a gatherer on a slow link announces, which the standby adds to its timeout. It prevents needless takeovers there, so it was left.
+
+While two places keep losing a vote, no term is chosen, since a vote that lacks the promise accepts nothing. It could accept if its twin has that promise. That needs a model, and was not built.
+
 ## With one voter
+
+This mode [has been removed](one-protocol.md#why-it-was-removed).
 
 Of 72 scenarios on takeovers, gathering and ages, 63 passed with one voter, on two seeds each. `throttled_recovery` and `half_working` were not run.
 
