@@ -1663,3 +1663,11 @@ This has had no second reader yet.
 | Test | Why | Strictness |
 |---|---|---|
 | `plain_writes_wait_for_a_long_takeover.py` | It failed in about one run of five on a loaded machine. It sent all requests of the replica through a proxy in Python, to hold back a few. A Sydney reader sends 200 to 600 a second, so the proxy queued, the reader fell behind and sent more. Of 80 loaded runs, none failed, but 9 had refusals, and one write took 2.4 s. The slow writes and refusals that were traced came before the seal. The stores now hold the takeover back, and the slowest write of 16 such runs took 0.4 s. | The same 3 s. The 14 s count from the seal, and no longer from the gatherer's death. It also checks that the takeover was held back. |
+
+## A quorum that queues
+
+This has had no second reader yet.
+
+| Test | Why | Strictness |
+|---|---|---|
+| `a_quorum_that_queues_takes_99_writes_in_100` | It replaces `…takes_three_quarters_of_the_writes`, and the expected failure `…gets_no_write_refused`, whose six seeds [now pass](bugs/queueing_store_gets_writes_refused.md). | The same workload and seeds. It allows 12 failed writes in place of 300. It does not demand none, since similar rules had up to 7. A quorum at 200 requests a second is still an expected failure. |

@@ -39,3 +39,25 @@ That needs no verdict: one quick answer ends it, and a store that has only turne
 The last was not taken as it is, because a reader whose own link turns slow could not keep up. Fewer probes of copies, and a higher age, gained nothing.
 
 **Mostly undone.** It [slowed stores that are only uneven](uneven_latency_is_taken_for_a_queue.md). The rise now sets the gap only once growth is certain, so the table's gains do not hold, and writes are still refused until then.
+
+## It came back, since growth was noticed too late
+
+**How it showed.** The script refused 4 to 51 of 400 writes in some runs, all with `not_ready` in the fourth and fifth second. The send window was suspected, and had no part in it.
+
+**Cause.** The fleet sent 320 requests a second to a store that served 190. About 70 of them came from storing every tide twice, since the queue made the store look erratic.
+The script's queue is a lock, which lets some requests pass. So the test for growth often failed for two seconds, and the queue was then 2.5 s long.
+
+**Fix.** The attempt above is back, with another measure. The rise is now the median of the last eight reads, less the lowest that the median of 32 has been in 4 s. An unfair queue shows in that, and an uneven store does not.
+From a rise of 100 ms, gaps are at least that rise, up to 320 ms, and nothing is raced or stored twice. Hedges go on.
+
+| | Failed writes of 1,200 at 180 a second | A quorum at 300 | A quorum at 200 | Stale answers on the uneven store |
+|---|---|---|---|---|
+| No extra requests from a rise on, measured against the quickest answer | 154 to 197 | 57 to 86 | 341 to 989 | |
+| And one GET at a time for a slot | 155 to 208 | 10 to 54 | 328 to 694 | |
+| And gaps of half the rise | 14 to 39 | 0 to 7 | 261 to 299 | 14% |
+| The same with the whole rise | 3 to 37 | 0 to 1 | 203 to 409 | 31% |
+| **The whole rise, measured against the median, with the readers as they were** | 3 to 92 | 0 | 31 to 214 | 3% and 5% |
+
+The first rows have three seeds each, and the last six. The script then passed four runs of four on a full machine, with a queue of at most 1.4 s. With a store of 125 requests a second it passed three of four.
+
+**Cost.** When reads turn slower by over 100 ms, or the process is short of CPU, its gaps are longer for about five seconds.
