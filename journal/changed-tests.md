@@ -1463,7 +1463,7 @@ Each was replaced together with the fix of its bug. The last column is the verdi
 | `a_place_that_refuses_writes_is_not_spare` | The round of the counters now reports the refusal. | Second reading: as strict. The assertion on the spare places is the same. |
 | The oracle of mirrors | An operator may store a mark in a mirror, as a move to a quorum does before it begins. | Second reading: looser only by the operator's marks, and right. |
 | The simulator's oracle (`rows.rs`), and that of the laws of `crdt` | They follow [rule D6](checked-deletes.md): a checked delete spares a plain write that it has not seen. The law on the order of logs keeps a checked delete first in its tide. | Second reader: as exact, under the new rule. A plain write that they let vanish must now show, and one that an overruled write has seen must still vanish. The simulator's took a write's mark from the stored write, so it now also checks that against the request. No simulated workload has `unchanged_since`, so only the laws check D7. |
-| Both oracles, again | They order registers by [logical time](one-order.md), and know `unset_counter`. The simulator's demands in every run that a write comes after all that it has seen, and with right clocks that no time is raised. In the laws, a checked unset uncovers no loser. Runs of the kind `conditions` draw two more tests and one more operation, so their seeds differ. | Stricter. Second reading: stricter, and right. The order is now demanded with wrong clocks too. But both let an overruled write replace what it has seen, which [is a known issue](checked-deletes.md#what-is-left), so neither can show that. |
+| Both oracles, again | They order registers by [logical time](one-order.md), and know `unset_counter`. The simulator's demands in every run that a write comes after all that it has seen, and with right clocks that no time is raised. In the laws, a checked unset uncovers no loser. Runs of the kind `conditions` draw two more tests and one more operation, so their seeds differ. | Stricter. Second reading: stricter, and right. The order is now demanded with wrong clocks too. But both let an overruled write replace what it has seen, which [is a known issue](checked-deletes.md#every-such-delete-has-an-intent), so neither can show that. |
 | `wrong_clock_lets_half_a_write_win.py`, `revert_leaves_a_new_counter_at_zero.py` | Both passed on real processes, and gave way to a scenario and to a line in the test of `revert`. | No second reader yet. |
 
 ## Lost tides are made again from their cuts
@@ -1671,3 +1671,28 @@ This has had no second reader yet.
 | Test | Why | Strictness |
 |---|---|---|
 | `a_quorum_that_queues_takes_99_writes_in_100` | It replaces `…takes_three_quarters_of_the_writes`, and the expected failure `…gets_no_write_refused`, whose six seeds [now pass](bugs/queueing_store_gets_writes_refused.md). | The same workload and seeds. It allows 12 failed writes in place of 300. It does not demand none, since similar rules had up to 7. A quorum at 200 requests a second is still an expected failure. |
+
+## Every checked delete has an intent
+
+A write that comes just after such a delete now makes its condition false, so five scripts could no longer set up their case. This has had no second reader yet.
+
+| Test | What differs | Strictness |
+|---|---|---|
+| `delete_of_an_unchanged_row_erases_a_later_write`, `plain_write_waits_for_the_gatherer`, `write_with_if_exists_waits_for_the_gatherer` | A proxy shows when the delete is stamped. They took that for the moment of its arrival. | The same verdicts |
+| `overruled_write_erases_half_of_a_plain_one` | The same. The second write may now be refused. | The same verdict. Only an expiry can still reach rule D6b, which the laws and `overruled_write_takes_out` cover. |
+| `checked_delete_erases_a_waiting_conditional_write` | The delete may be refused. | The same verdict |
+| `checked_delete_overrules_a_write_with_if_exists` | It is fixed. The write may be refused, and the row must then be absent. | Stricter |
+| The simulator's oracle | It judges `unchanged_since` and `not_deleted_since`, and skips intents. | Stricter: no client's checked delete may erase a write that it has not seen. |
+
+## Fixed losses, and two old reproductions
+
+| Test | What differs | Strictness |
+|---|---|---|
+| `all_of_a_large_fleet_stops_after_a_rollback…`, `damaged_carrier_stops_a_quorum_without_one_place` | They were expected to fail, and must now pass. | Stricter |
+| `upgrade_leaves_old_segments_without_a_second_object` | Its set-up is shared with a new script. After a failure it prints less. | The same verdict |
+| The oracle's check of carriers | It ignores `is_next_empty`, which no carrier repeats, and checks that the flag is true. | Stricter |
+
+Two reproductions outside the repository still name the twins of segments. Both set up and pass on `79223a66`, since they also match the segment's own key.
+
+- `sweeper_deletes_the_last_copy` still reaches its case: the segment returns with its region, and stays. The scenarios of `last_copies` cover that.
+- `slow_check_passes_after_the_refill` no longer does, since a place is replaced and not refilled. It takes the next list's marks for the refill. `fixed/old_check_vouches_for_an_emptied_place.py` and the planted bugs `emptied_place_counts` and `lease_confirms` cover the check, and `models/replacement.py` the replacement. No test on real processes holds a check until the replacement has ended.

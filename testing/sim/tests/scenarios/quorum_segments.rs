@@ -1,6 +1,7 @@
 //! The replicas' logs, the join requests and the files in a quorum.
 
 use tidemark_bucket::ObjectKey;
+use tidemark_bucket::format::{Entry, Segment};
 use tidemark_crdt::Position;
 use tidemark_replica::Pull;
 use tidemark_sim::Region::{London, Sydney, UsEast};
@@ -301,6 +302,54 @@ fn a_log_does_not_end_at_a_damaged_segment_while_its_other_place_is_silent() {
         world.bucket(Sydney).heal();
         let is_gathered = || world.newest_tide().vector.includes(at);
         expect(world, secs(10), "the segment is gathered", is_gathered).await
+    });
+}
+
+#[test]
+fn a_log_ends_at_a_damaged_empty_carrier_while_its_other_place_is_silent() {
+    run_scenario(quorum(), async |world| {
+        settle(world).await?;
+        let at = save_out_of_the_gatherers_sight(world).await;
+        world.bucket(London).damage(ObjectKey::Segment(at.next()), Damage::FlippedBit);
+        world.bucket(Sydney).link().cut_off(Cut::BLACK_HOLE);
+        world.compactors[0].resume();
+        let mut client = world.client();
+        client.timeout = secs(20);
+        let read = client.read(&world.replicas[0], vec![key("a")], Pull::Strong).await;
+        assert!(read.unwrap().value[0].is_some());
+        let is_retired = || world.newest_tide().vector.is_retired(at.log);
+        expect(world, secs(20), "the log is retired", is_retired).await?;
+        world.bucket(Sydney).heal();
+        world.replicas[2].start();
+        world.quiesce().await
+    });
+}
+
+/// Still open. The places look as in `a_log_does_not_end_at_a_damaged_segment…`.
+#[test]
+#[should_panic(expected = "the log is retired")]
+fn a_log_ends_at_a_damaged_unsaved_segment_while_its_other_place_is_silent() {
+    run_scenario(quorum(), async |world| {
+        settle(world).await?;
+        let (sydney, gatherer) = (&world.replicas[2], &world.compactors[0]);
+        let log = sydney.home().unwrap();
+        sydney.link_to(UsEast).cut_off(Cut { reads: false, writes: true, silent: false });
+        gatherer.pause();
+        sydney.lose_requests(|it| {
+            matches!(it, Request::Put { key, bytes, .. }
+                if Segment::decode(*key, bytes.clone()).is_ok_and(|it| it.writes.is_empty()))
+        });
+        let mut client = world.client();
+        client.timeout = millis(500);
+        client.write(sydney, set("a", "booked")).await.unwrap_err();
+        sydney.kill();
+        let is_of_log = |key: &ObjectKey| matches!(key, ObjectKey::Segment(at) if at.log == log);
+        let last = world.bucket(London).objects().into_iter().filter(is_of_log).max().unwrap();
+        world.bucket(London).damage(last, Damage::FlippedBit);
+        world.bucket(Sydney).link().cut_off(Cut::BLACK_HOLE);
+        gatherer.resume();
+        let is_retired = || world.newest_tide().vector.is_retired(log);
+        expect(world, secs(30), "the log is retired", is_retired).await
     });
 }
 
