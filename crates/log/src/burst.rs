@@ -13,7 +13,7 @@ use tidemark_bucket::Result;
 use tokio::time::{Instant, sleep_until};
 
 /// A tide of up to this size earns no extra request, so a small database sends none.
-const MIN_BYTES: usize = 8 << 10;
+pub(crate) const MIN_BYTES: usize = 8 << 10;
 /// The farthest readers send `n` extra requests once a tide has `n²` times this many further bytes for
 /// each reader. So the price of a write rises by at most the same small amount in any fleet.
 const BYTES_PER_READER: f64 = 80.0;
