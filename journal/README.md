@@ -31,6 +31,7 @@ The code, its tests and its reviews are all the work of language models. An *ind
 | [last-copies](last-copies.md) | Keeping the segments and files that may be all that is left of a saved write. |
 | [keyed-writes](keyed-writes.md) | Writes that take effect once: receipts, proposals and homes. **Partly superseded** by [no-clock](no-clock.md). |
 | [busy-rows](busy-rows.md) | Conflicts by field, and bounds on counters that the gatherer judges: from three writes a second on one row to a thousand. |
+| [ranks](ranks.md) | Registers in which the highest version wins, at no cost to other rows. |
 | [checked-deletes](checked-deletes.md) | Why an expiry, or a delete of an unchanged row, spares a write that it has not seen. |
 | [conditional-writes](conditional-writes.md) | Linearizable conditions on top of proposals, and how slow one row is. |
 | [bulk-writes](bulk-writes.md) | Tying the writes of `revert`, `load` and `delete --prefix` to their reads. |
@@ -74,6 +75,7 @@ The code, its tests and its reviews are all the work of language models. An *ind
 | Entry | Subject |
 |---|---|
 | [racing](racing.md) | Several PUTs and polls for each tide, upload windows, and signing with a kept key. |
+| [write-path](write-path.md) | From a write to its tide: a budget that buys bursts of GETs, racing segments and shorter gaps. |
 | [few-writers](few-writers.md) | Writes at a few replicas, a gap that follows the rate, and rare probes of idle logs. |
 | [express](express.md) | The sessions of S3 Express One Zone. |
 | [unordered-listings](unordered-listings.md) | Stores that list in no order. |
@@ -95,6 +97,7 @@ The code, its tests and its reviews are all the work of language models. An *ind
 | [scans](scans.md) | Scans that do not open every recent tide. |
 | [any-traffic](any-traffic.md) | Fewer GETs and less decoding for scans, new rows and deleted rows, and a target that was missed. |
 | [indexes](indexes.md) | Secondary indexes: when they are updated, and in which engine. |
+| [live-queries](live-queries.md) | Exact sums, live queries, and watches that sleep. |
 | [disk-quota](disk-quota.md) | Keeping a replica's files within `--disk`. |
 
 ### Overload
@@ -169,6 +172,7 @@ The code, its tests and its reviews are all the work of language models. An *ind
 |---|---|
 | [scale](scale.md) | 1,000 logs, and 300,000 writes a second. |
 | [thousand-replicas](thousand-replicas.md) | 1,000 replicas with a quorum, and the delay in the network. |
+| [where-the-time-goes](where-the-time-goes.md) | The main job at full size: its phases beside the limit, what the machines do, and who is last. |
 | [billions-of-rows](billions-of-rows.md) | Larger blocks, so that the index fits in a replica. |
 
 ### The code itself

@@ -11,8 +11,9 @@ const keep = (object) => handles.push(object) - 1;
 const id = ({ table, key }) => new RowId(table, key);
 const ms = (seconds) => (seconds === undefined ? undefined : 1000 * seconds);
 
-function op({ op, field, value, by, member, after_s, ...row }) {
-  const last = { set: value, incr: by, add: member, remove: member }[op];
+function op({ op, field, value, by, member, after_s, rank, ...row }) {
+  if (op === "set") return id(row).set(field, value, { rank });
+  const last = { incr: by, add: member, remove: member }[op];
   if (op === "unset_counter") return id(row).unsetCounter(field);
   return op === "expire" ? id(row).expire(after_s) : id(row)[op](field, last);
 }
@@ -74,18 +75,27 @@ const calls = {
   query_page: (db, given) => answer(db.queryPage(given.table, given.index, options(given))),
   query: (db, given) => allRows(given, (all) => db.query(given.table, given.index, all)),
   count: (db, given) => answer(db.count(given.table, given.index, options(given))),
+  sum: (db, given) => answer(db.sum(given.table, given.index, options(given))),
+  groups: (db, given) => answer(db.groups(given.table, given.index, options(given))),
   tables: (db, given) => answer(db.tables(given)),
   digest: (db, given) => answer(db.digest(given)),
   status: (db) => db.status(),
   watch: async (db, given) => keep(await db.watch(given.table, given)),
   bookmark: (watch) => watch.bookmark,
   close_watch: (watch) => watch.close(),
-  async next(watch) {
-    const { type, version, ...event } = (await watch.next()).value;
-    const kind = { change: "Change", key: "KeyChange", tooLarge: "TooLarge", reset: "Reset" }[type];
-    return { [kind]: { ...event, version: version && versionOf(version) } };
-  },
+  next,
+  live_query: async (db, given) =>
+    keep(await db.liveQuery(given.table, given.index, options(given))),
+  live_rows: (live) => [[...live.rows.values()], [...live.tooLarge]],
+  live_next: next,
+  close_live: (live) => live.close(),
 };
+
+async function next(watch) {
+  const { type, version, ...event } = (await watch.next()).value;
+  const kind = { change: "Change", key: "KeyChange", tooLarge: "TooLarge", reset: "Reset" }[type];
+  return { [kind]: { ...event, version: version && versionOf(version) } };
+}
 
 async function outcome(work) {
   try {

@@ -79,8 +79,12 @@ pub struct Plan {
     pub changes_remember: bool,
     /// Whether compactors delete due rows, and workloads give rows deadlines.
     pub expire: bool,
+    /// The share of the workloads' sets that have a rank.
+    pub ranks: f64,
     /// The secondary indexes of each replica that has [`Hold::All`].
     pub indexes: Vec<IndexDefinition>,
+    /// Whether the clients of those also ask for sums, groups and rows in reverse, and follow queries.
+    pub dashboards: bool,
 }
 
 /// Default settings, two compactors and a replica in each region, of which London's holds only hot
@@ -108,7 +112,9 @@ impl Default for Plan {
             conditional_writes: false,
             changes_remember: false,
             expire: false,
+            ranks: 0.0,
             indexes: Vec::new(),
+            dashboards: false,
         }
     }
 }

@@ -17,7 +17,7 @@ for, each with a transport of its own. The transports share `_http` and `_pool`,
 `_admission` and `_batches` limit and combine the asynchronous client's calls in flight.
 """
 
-from ._async import AsyncClient, AsyncWatch
+from ._async import AsyncClient, AsyncLiveQuery, AsyncWatch
 from ._errors import (
     ConditionFailed,
     KeyExpired,
@@ -37,6 +37,8 @@ from ._model import (
     Digest,
     Event,
     Fields,
+    Group,
+    Groups,
     KeyChange,
     Op,
     Page,
@@ -46,14 +48,16 @@ from ._model import (
     RowId,
     Saved,
     TooLarge,
+    Totals,
     Version,
 )
 from ._rows import AsyncRows, Rows
-from ._sync import Client, Watch
+from ._sync import Client, LiveQuery, Watch
 
 __all__ = [
     "Answer",
     "AsyncClient",
+    "AsyncLiveQuery",
     "AsyncRows",
     "AsyncWatch",
     "Change",
@@ -64,8 +68,11 @@ __all__ = [
     "Event",
     "ExactNumber",
     "Fields",
+    "Group",
+    "Groups",
     "KeyChange",
     "KeyExpired",
+    "LiveQuery",
     "NoSuchRow",
     "Op",
     "Page",
@@ -80,6 +87,7 @@ __all__ = [
     "Saved",
     "TidemarkError",
     "TooLarge",
+    "Totals",
     "Version",
     "Watch",
     "WriteRefused",

@@ -40,9 +40,14 @@ class RowId:
     table: str
     key: str
 
-    def set(self, field: str, value: object) -> Op:
-        """Gives a register any JSON value. Of two concurrent values, the later one wins."""
-        return self._op("set", field=field, value=value)
+    def set(self, field: str, value: object, *, rank: int | None = None) -> Op:
+        """Gives a register any JSON value. Of two concurrent values, the later one wins.
+
+        With a `rank`, a signed 64-bit integer, the highest wins instead, in any order of arrival.
+        """
+        if rank is None:
+            return self._op("set", field=field, value=value)
+        return self._op("set", field=field, value=value, rank=rank)
 
     def unset(self, field: str) -> Op:
         """Takes a register's value away."""
@@ -144,6 +149,8 @@ class Row:
     registers: dict[str, Any]
     counters: dict[str, int]
     sets: dict[str, list[str]]
+    ranks: dict[str, int] = dataclasses.field(default_factory=dict)
+    """The ranks of the registers that have one."""
 
     @property
     def id(self) -> RowId:
@@ -199,6 +206,35 @@ class Page:
     next: str | None
     too_large: list[RowId] = dataclasses.field(default_factory=list)
     """The page's other rows, which have more than 64 MiB. Read those with `fields`."""
+
+
+@dataclass(frozen=True, slots=True)
+class Totals:
+    """How many rows there are, and the sums of some of their fields."""
+
+    count: int
+    sums: dict[str, int | float]
+    """Each is exact: an `ExactNumber` where a `float` would round it."""
+    skipped: dict[str, int]
+    """For each of those fields, the rows in which it is no number."""
+
+
+@dataclass(frozen=True, slots=True)
+class Group:
+    """The `Totals` of the rows that have `value` in a field."""
+
+    value: Any
+    count: int
+    sums: dict[str, int | float] = dataclasses.field(default_factory=dict)
+    skipped: dict[str, int] = dataclasses.field(default_factory=dict)
+
+
+@dataclass(frozen=True, slots=True)
+class Groups:
+    """One page of groups. `next` is the following page's `after`, if there is one."""
+
+    groups: list[Group]
+    next: str | None
 
 
 @dataclass(frozen=True, slots=True)

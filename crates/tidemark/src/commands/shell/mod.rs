@@ -43,7 +43,9 @@ pub enum Verb {
     #[command(after_help = "Examples, with `replica --index shipments.by_depot=depot,weight`:
   tidemark query shipments by_depot SYD
   tidemark query shipments by_depot SYD --from 100 --to 500 --all | jq -r .key
-  tidemark query shipments by_depot SYD --count")]
+  tidemark query shipments by_depot SYD --count
+  tidemark query shipments by_depot --sum weight --group
+  tidemark query shipments by_depot SYD --live")]
     Query(query::Query),
 
     /// Print the names of the tables
@@ -63,6 +65,7 @@ It prints {\"reset\":true} if it had to skip changes.")]
     #[command(after_help = "Examples:
   tidemark set shipments S1 status booked
   tidemark set shipments S1 celsius -18.5
+  tidemark set trucks T1 position '[51.5, -0.1]' --rank 1842
   tidemark set shipments S1 postcode '\"2000\"'
   tidemark set shipments S1 route '[\"JFK\", \"SYD\"]' --if-exists")]
     Set(write::Set),
