@@ -67,8 +67,22 @@ pub async fn check_reachable(
     snapshot: &TideHeader,
     last: &TideHeader,
 ) -> Result<()> {
+    first_unreachable(bucket, snapshot, last).await?.map_or(Ok(()), |id| Err(lost_by_rollback(id)))
+}
+
+/// The error of a process that holds the tide `id`, which a rollback has taken.
+pub(super) fn lost_by_rollback(id: TideId) -> Error {
+    Error::Diverged(format!("its tides no longer lead to {}", id.key()))
+}
+
+/// The tide for which [`check_reachable`] fails, if any.
+pub(super) async fn first_unreachable(
+    bucket: &Bucket,
+    snapshot: &TideHeader,
+    last: &TideHeader,
+) -> Result<Option<TideId>> {
     if last.tide <= snapshot.tide {
-        return Ok(());
+        return Ok(None);
     }
     let bucket = &bucket.persistent();
     let copies = list_copies(bucket, snapshot, last).await.unwrap_or_default();
@@ -112,12 +126,11 @@ pub async fn check_reachable(
                 if bucket.manifest().await?.value.header.tide >= expected.tide {
                     break;
                 }
-                let key = expected.key();
-                return Err(Error::Diverged(format!("its tides no longer lead to {key}")));
+                return Ok(Some(expected));
             }
         }
     }
-    Ok(())
+    Ok(None)
 }
 
 /// Whether the bucket lacks a segment and its carrier, of those that the tides from the `lost` one

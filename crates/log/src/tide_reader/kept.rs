@@ -13,8 +13,9 @@ use tidemark_places::{Kind, Places, Quorum};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
+use crate::rollback::first_unreachable;
 use crate::tide_source::download_anywhere;
-use crate::{FreeSlot, Progress, check_reachable, restore_slot};
+use crate::{FreeSlot, Progress, restore_slot};
 
 /// If writes wait, a tide's copy is probed too once its slot's answer is this late. It lies under
 /// another prefix, and a store can fail for one prefix alone.
@@ -60,13 +61,14 @@ pub(super) async fn find_missing(
     Ok(found.into_iter().flatten().collect())
 }
 
-/// Fails with [`Error::Diverged`] if a rollback has taken the `missing` tides of the reader with
-/// `progress`.
+/// Finds out whether a rollback has taken the `missing` tides of the reader with `progress`. If so, it
+/// returns a tide that is gone for good, which need not be one of those, or fails with
+/// [`Error::Diverged`].
 pub(super) async fn explain_missing(
     places: &Places,
     missing: &Missing,
     progress: &watch::Receiver<Progress>,
-) -> Result<()> {
+) -> Result<Option<TideId>> {
     let Some(quorum) = places.quorum() else {
         // Writes wait meanwhile, so these reads do not take turns with the periodic ones.
         return explain_at_home(&places.home().persistent(), missing, progress).await;
@@ -75,7 +77,7 @@ pub(super) async fn explain_missing(
     let last = progress.borrow().header.clone();
     let own =
         missing.tides().iter().filter(|id| quorum.version() == last.placement.version_at(id.tide));
-    try_join_all(Vec::from_iter(own.map(|&id| check_in_quorum(quorum, id)))).await.map(drop)
+    try_join_all(Vec::from_iter(own.map(|&id| check_in_quorum(quorum, id)))).await.map(|_| None)
 }
 
 fn is_covered(bucket: &Bucket, id: TideId) -> bool {
@@ -105,19 +107,19 @@ async fn explain_at_home(
     bucket: &Bucket,
     missing: &Missing,
     progress: &watch::Receiver<Progress>,
-) -> Result<()> {
-    let Some(newest) = missing.newest() else { return Ok(()) };
+) -> Result<Option<TideId>> {
+    let Some(newest) = missing.newest() else { return Ok(None) };
     // After an absence they have all been swept, which one read shows.
     if missing.tides().len() > 1 && bucket.manifest().await?.value.header.tide >= newest {
-        return Ok(());
+        return Ok(None);
     }
     let restores = Vec::from_iter(missing.tides().iter().map(|&id| restore_slot(bucket, id, true)));
     let slots = try_join_all(restores).await?;
     if slots.iter().all(|it| matches!(it, FreeSlot::Covered(_))) {
-        return Ok(());
+        return Ok(None);
     }
     if let (Missing::Signalled(id), [FreeSlot::Lost]) = (missing, &slots[..]) {
-        return Err(Error::Diverged(format!("its tides no longer lead to {}", id.key())));
+        return Ok(Some(*id));
     }
     // Only later tides can show that one was merely lost with its copy.
     if slots.iter().any(|it| matches!(it, FreeSlot::Lost)) {
@@ -129,7 +131,7 @@ async fn explain_at_home(
         timeout(VERIFY_404_AFTER, attested).await.ok();
     }
     let last = progress.borrow().header.clone();
-    check_reachable(bucket, &bucket.manifest().await?.value.header, &last).await
+    first_unreachable(bucket, &bucket.manifest().await?.value.header, &last).await
 }
 
 /// Whether a takeover has ended the term of `id` before that tide.
