@@ -37,6 +37,7 @@ mod events;
 mod fleet;
 mod index_hosts;
 mod keys;
+mod live_query;
 mod op;
 mod options;
 mod outdated;
@@ -48,13 +49,14 @@ mod watch;
 mod write;
 mod writers;
 
-pub use tidemark_api::{Code, Pull, Query};
+pub use tidemark_api::{Code, Group, Groups, Pull, Query, Totals};
 pub use tidemark_crdt::Json;
 
 pub use self::answer::{Answer, Digest, Fields, Page, Row, Saved, Version};
 pub use self::client::{Client, Scan};
 pub use self::condition::Condition;
 pub use self::error::{Error, WriteError};
+pub use self::live_query::LiveQuery;
 pub use self::op::{Op, RowId};
 pub use self::options::Options;
 pub use self::rows::Rows;

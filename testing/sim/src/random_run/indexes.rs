@@ -1,10 +1,10 @@
 //! Random runs with secondary indexes: clients that write values of every type, and query them.
 
 use tidemark_crdt::{Change, Json, Op, RowKey};
-use tidemark_replica::{Hold, IndexDefinition, Pull, Query, RangeScan, Scan};
+use tidemark_replica::{Error, Hold, IndexDefinition, Pull, Query, RangeScan, Scan};
 use tokio::time::sleep;
 
-use crate::{Client, Node, Plan, SimRng, World};
+use crate::{Client, LiveQuery, Node, Plan, SimRng, Watcher, World};
 
 const INDEXES: [&str; 4] =
     ["shipments.ab=a,b", "shipments.b=b", "shipments.due=_expires", "depots.ba=b,a"];
@@ -51,6 +51,29 @@ pub(super) async fn work(world: World, rows: usize) {
     }
 }
 
+/// Live queries and watches of a few rows each, so many that a replica lets the idle ones sleep.
+pub(super) struct Screens {
+    queries: Vec<LiveQuery>,
+    watchers: Vec<Watcher>,
+}
+
+impl Screens {
+    pub fn start(world: &World, rows: usize) -> Self {
+        let user = User { rng: world.rng().fork(), client: world.client(), rows };
+        let follow = |_| {
+            let index = &user.rng.pick(&world.plan().indexes);
+            world.live_query(index, user.any_query(index), user.rng.chance(0.6))
+        };
+        let watchers = (0..9).map(|_| world.watcher(user.any_key(user.any_table()))).collect();
+        Self { queries: (0..12).map(follow).collect(), watchers }
+    }
+
+    pub fn are_current(&self) -> Result<(), String> {
+        self.queries.iter().try_for_each(LiveQuery::is_current)?;
+        self.watchers.iter().try_for_each(Watcher::is_current)
+    }
+}
+
 struct User {
     rng: SimRng,
     client: Client,
@@ -61,8 +84,14 @@ impl User {
     async fn call(&mut self, world: &World, node: &Node) -> bool {
         let index = &self.rng.pick(&world.plan().indexes);
         let pull = self.rng.pick(&[Pull::Recent, Pull::None, Pull::None, Pull::None, Pull::Strong]);
-        let (query, range) = (self.any_query(index), self.any_range());
+        let (mut query, range) = (self.any_query(index), self.any_range());
         let ops = self.any_write();
+        if world.plan().dashboards {
+            query.reverse = self.rng.chance(0.6);
+            if self.rng.chance(0.4) {
+                return self.add_up(node, (index, query), pull).await.is_ok();
+            }
+        }
         match self.rng.below(12) {
             0..3 => self.client.write(node, ops).await.is_ok(),
             3..5 => self.client.count(node, (index, query), pull).await.is_ok(),
@@ -80,6 +109,28 @@ impl User {
                         last => return last.is_ok(),
                     }
                 }
+            }
+        }
+    }
+
+    /// Asks for a sum, or for every page of groups.
+    async fn add_up(
+        &mut self,
+        node: &Node,
+        (index, query): (&IndexDefinition, Query),
+        mut pull: Pull,
+    ) -> Result<(), Error> {
+        let fields = index.fields().iter().filter(|_| self.rng.chance(0.6));
+        let query = fields.fold(query, |query, field| query.sum(field));
+        if query.equals.len() == index.fields().len() || self.rng.chance(0.4) {
+            return self.client.sum(node, (index, query), pull).await.map(drop);
+        }
+        let mut previous = None;
+        loop {
+            let page = self.client.groups(node, (index, query.clone()), previous.as_ref(), pull);
+            match page.await?.value {
+                page if page.next.is_some() => (previous, pull) = (Some(page), Pull::None),
+                _ => return Ok(()),
             }
         }
     }

@@ -2,7 +2,7 @@
 
 use parking_lot::Mutex;
 use tidemark_crdt::{Change, DEADLINE_FIELD, Json, Op, RowKey};
-use tidemark_replica::{Error, IndexState, IndexStatus, Pull, Query, RangeScan, Scan};
+use tidemark_replica::{Error, Hold, IndexState, IndexStatus, Pull, Query, RangeScan, Scan};
 use tidemark_sim::{Client, Cut, Kind, Level, Plan, Tally, Violation, World, large_write};
 use tokio::time::sleep;
 
@@ -66,6 +66,18 @@ fn queries_equal_filtered_scans_in_random_runs() {
 }
 
 #[test]
+fn dashboards_equal_filtered_scans_in_random_runs() {
+    let total = Mutex::new(Tally::default());
+    check_each(0..30, |seed| {
+        let report = Kind::Dashboards.run(seed, Level::INFO);
+        *total.lock() += report.tally;
+        report
+    });
+    let total @ Tally { summed_rows, live_changes, .. } = total.into_inner();
+    assert!(summed_rows > 2_000 && live_changes > 2_000, "{total:?}");
+}
+
+#[test]
 fn a_seed_with_indexes_replays_exactly() {
     check_each(0..4, |seed| {
         let [first, second] = [(); 2].map(|()| Kind::Indexes.run(seed, Level::DEBUG));
@@ -118,6 +130,37 @@ fn own_writes_are_found_while_cut_off_until_a_concurrent_delete_overrules_them()
         assert_eq!(index(world).unwrap().builds, 1);
         Ok(())
     });
+}
+
+/// Both writes are in one tide, so no tide leaves the row in the state that the query has found.
+#[test]
+fn a_live_query_takes_back_a_row_that_only_own_writes_have_shown() {
+    for is_killed in [false, true] {
+        let mut plan = indexed(Plan::default());
+        (plan.replicas[1].hold, plan.replicas[1].disk) = (Hold::All, plan.replicas[2].disk);
+        run_scenario(plan, async |world| {
+            let ([.., sydney], client) = (regions(world), &mut world.client());
+            let query = Query::new("shipments", "by_depot").equals("SYD").equals("held");
+            for row in 0..3 {
+                index_ready(world).await?;
+                world.compactors.iter().for_each(|it| it.pause());
+                client.write(sydney, book(row..row + 1, "held")).await.unwrap();
+                let follow =
+                    |n| world.live_query(&world.plan().indexes[0], query.clone(), n % 2 == 0);
+                let screens = Vec::from_iter((0..20).map(follow));
+                sleep(millis(100)).await;
+                client.write(sydney, book(row..row + 1, "gone")).await.unwrap();
+                if is_killed {
+                    sydney.kill();
+                }
+                world.compactors.iter().for_each(|it| it.resume());
+                let are_current = || screens.iter().all(|it| it.is_current().is_ok());
+                expect(world, secs(15), "the row has left", are_current).await?;
+                sydney.start();
+            }
+            Ok(())
+        });
+    }
 }
 
 #[test]
