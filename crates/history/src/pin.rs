@@ -22,8 +22,8 @@ pub fn contents(
     let empty = Manifest::new(manifest.database, header.term, manifest.settings);
     let history = History { packs, ..History::default() };
     // A pin outlives upgrades, and must need no more than the database does.
-    let (features, compactor_understands) = (manifest.features, Features::NONE);
-    Manifest { features, compactor_understands, header, runs, history, ..empty }
+    let (features, compactor_program) = (manifest.features, Features::NONE.into());
+    Manifest { features, compactor_program, header, runs, history, ..empty }
 }
 
 /// The file `name` that holds `pinned`, and its bytes.

@@ -60,6 +60,7 @@ fn main() -> ExitCode {
     // The many processes of a trial would log their every step.
     logs.install(if matches!(command, Command::Check(_)) { "warn" } else { "info" });
     process::raise_open_file_limit();
+    version::declare();
     #[cfg(feature = "dev")]
     commands::exit_with_parent();
     // For tests of `upgrade`, which need two versions of this program. See docs/format.md.

@@ -8,3 +8,8 @@ pub const COMMIT: &str = env!("TIDEMARK_COMMIT");
 pub fn text() -> &'static str {
     format!("{NUMBER} (commit {COMMIT}, format {})", tidemark_bucket::format::VERSION).leak()
 }
+
+/// Makes this process tell its version through the bucket, for `tidemark status`.
+pub fn declare() {
+    tidemark_bucket::format::Version::new(NUMBER, COMMIT).inspect(|it| it.declare());
+}

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidemark_bucket::format::{Manifest, TideHeader, may_be_seal};
+use tidemark_bucket::format::{Manifest, Program, TideHeader, may_be_seal};
 use tidemark_bucket::{Bucket, Listed, ObjectKey, Prefix};
 use tidemark_places::Places;
 
@@ -57,6 +57,7 @@ pub async fn status(places: impl Into<Places>) -> Result<Status> {
     };
     let compactor = (!manifest.is_vacant()).then(|| CompactorStatus {
         name: manifest.compactor.clone(),
+        version: version(manifest.compactor_program),
         epoch: manifest.epoch,
         backlog_tides: head.tide - manifest.header.tide,
     });
@@ -93,6 +94,7 @@ async fn gatherer(newest: NewestTide<'_>, may_watch: bool) -> Result<Option<Gath
     }
     Ok(Some(GathererStatus {
         name: head.gatherer.name.to_string(),
+        version: version(head.gatherer.program),
         role: head.gatherer.role,
         term: head.term.to_string(),
         alive: may_watch && newest.sees_another().await?,
@@ -124,12 +126,17 @@ fn live_logs(head: &TideHeader, listed: &[Listed]) -> Vec<LogStatus> {
         log,
         name: owner.join.name.to_string(),
         region: owner.join.region.to_string(),
+        version: version(owner.join.program),
         seq: head.vector.logs.get(&log).copied().unwrap_or(0),
         floor: owner.floor,
         lag_tides: head.tide.saturating_sub(owner.floor),
         lag_segments: waiting.iter().filter(|&&of| of == log).count() as u64,
     });
     logs.collect()
+}
+
+fn version(program: Program) -> Option<String> {
+    program.version.map(|it| it.to_string())
 }
 
 fn snapshot(manifest: &Manifest) -> SnapshotStatus {

@@ -57,6 +57,9 @@ pub struct Status {
 pub struct GathererStatus {
     /// The process's name.
     pub name: String,
+    /// The version of its program, if it has told one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub version: Option<String>,
     /// A compactor, or a replica that stands in for one.
     pub role: Role,
     /// The gatherer's term.
@@ -70,6 +73,9 @@ pub struct GathererStatus {
 pub struct CompactorStatus {
     /// The process's name.
     pub name: String,
+    /// The version of its program, if it has told one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub version: Option<String>,
     /// The compactor's epoch.
     pub epoch: u64,
     /// The tides that the compactor has yet to fold.
@@ -85,6 +91,9 @@ pub struct LogStatus {
     pub name: String,
     /// The replica's region.
     pub region: String,
+    /// The version of its program, if it has told one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub version: Option<String>,
     /// The log's last segment in a tide.
     pub seq: Seq,
     /// The newest tide that the replica is known to have applied.

@@ -1,5 +1,6 @@
 //! The status, for people.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
@@ -7,6 +8,9 @@ use bytesize::ByteSize;
 use tidemark_bucket::format::Role;
 
 use super::{LogStatus, PlaceStatus, Size, SnapshotStatus, Status};
+
+/// More replicas than this of one version are only counted.
+const MAX_NAMED_REPLICAS: usize = 5;
 
 impl fmt::Display for Status {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -21,6 +25,7 @@ impl fmt::Display for Status {
             time(self.settings.remember_ms),
         )?;
         self.roles(f)?;
+        self.versions(f)?;
         writeln!(f, "Tide       {}", self.tide)?;
         if !self.is_tide_confirmed {
             writeln!(
@@ -101,6 +106,24 @@ impl Status {
                 home.name
             ),
         }
+    }
+
+    /// A line for each version that runs, with who runs it.
+    fn versions(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut users = BTreeMap::<_, (Vec<&str>, Vec<&str>)>::new();
+        let gatherer = self.gatherer.iter().map(|it| (&it.version, "the gatherer"));
+        let compactor = self.compactor.iter().map(|it| (&it.version, "the compactor"));
+        for (version, role) in gatherer.chain(compactor) {
+            users.entry(version).or_default().0.push(role);
+        }
+        self.logs.iter().for_each(|it| users.entry(&it.version).or_default().1.push(&it.name));
+        users.into_iter().try_for_each(|(version, (roles, replicas))| {
+            let count = format!("{} replicas", replicas.len());
+            let replicas =
+                if replicas.len() > MAX_NAMED_REPLICAS { vec![&*count] } else { replicas };
+            let version = version.as_deref().unwrap_or("unknown");
+            writeln!(f, "Version    {version}  ({})", [roles, replicas].concat().join(", "))
+        })
     }
 
     fn roles(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

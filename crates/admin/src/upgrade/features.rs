@@ -80,10 +80,10 @@ pub async fn upgrade(bucket: &Bucket, known: Features, act: bool) -> Result<Upgr
         if old.value.features.contains(known) {
             return Ok(Upgrade { applied: act, ..upgrade });
         }
-        let Manifest { compactor, compactor_understands, features, .. } = &*old.value;
+        let Manifest { compactor, compactor_program, features, .. } = &*old.value;
         processes.retain(|(job, ..)| *job != Job::Compactor);
         if !old.value.is_vacant() {
-            processes.push((Job::Compactor, compactor.clone(), *compactor_understands));
+            processes.push((Job::Compactor, compactor.clone(), compactor_program.understands));
         }
         // A process that lacks a feature which is already on cannot run.
         processes.retain(|(.., understands)| understands.contains(*features));
@@ -134,10 +134,15 @@ async fn writers(bucket: &Bucket) -> Result<Vec<(Job, String, Features)>> {
     let joining = joins.iter().filter(|(nonce, _)| head.log_of(*nonce).is_none());
     let replicas = (head.owners.iter().map(|(&log, owner)| (Job::Replica(log), &owner.join)))
         .chain(joining.map(|(_, join)| (Job::Joining, join)));
-    let mut writers: Vec<_> =
-        replicas.map(|(job, join)| (job, join.name.to_string(), join.understands)).collect();
+    let mut writers: Vec<_> = replicas
+        .map(|(job, join)| (job, join.name.to_string(), join.program.understands))
+        .collect();
     if is_gathering {
-        writers.push((Job::Gatherer, head.gatherer.name.to_string(), head.gatherer.understands));
+        writers.push((
+            Job::Gatherer,
+            head.gatherer.name.to_string(),
+            head.gatherer.program.understands,
+        ));
     }
     Ok(writers)
 }

@@ -82,7 +82,7 @@ async fn seal_old_term(store: &Store) -> Result<Walk> {
     // earlier run's seal.
     let successor = Nonce(walk.manifest.database.0 ^ u64::from(VERSION));
     // An old gatherer that still runs may keep ahead of this, but only until it reads the manifest.
-    while is_old(walk.head.gatherer.understands) && !walk.terms.contains(&successor) {
+    while is_old(walk.head.gatherer.program.understands) && !walk.terms.contains(&successor) {
         if let Some(problem) = walk.problem() {
             return Err(BucketError::from(&problem).into());
         }
@@ -114,7 +114,7 @@ async fn seal_in_home(store: &Store, walk: &Walk, successor: Nonce) -> Result<()
 
 /// Seals the old logs that are live at `head`. One that fails does not keep the others open.
 async fn seal_old_logs(store: &Store, head: &TideHeader) -> Result<()> {
-    let old = head.owners.iter().filter(|(_, owner)| is_old(owner.join.understands));
+    let old = head.owners.iter().filter(|(_, owner)| is_old(owner.join.program.understands));
     let seals = old.filter_map(|(&log, owner)| {
         Some(seal_log(store, Position { log, seq: *head.vector.logs.get(&log)? }, owner.nonce))
     });

@@ -57,7 +57,7 @@ pub(super) async fn spread_old_segments(store: &Store, gathered: &TideHeader) ->
     let Some(quorum) = store.quorum() else { return Ok(()) };
     let is_wanted = |key| match key {
         ObjectKey::Segment(at) if !gathered.vector.includes(at) => {
-            gathered.owners.get(&at.log).is_some_and(|owner| is_old(owner.join.understands))
+            gathered.owners.get(&at.log).is_some_and(|owner| is_old(owner.join.program.understands))
         }
         _ => false,
     };

@@ -19,8 +19,8 @@ const OLD: Features = Features::FORMAT_4;
 async fn old_database() -> (TestDb, impl Fn() -> Bucket) {
     let store = Arc::new(InMemory::new());
     let mut db = TestDb::on(store.clone()).await.filled().await;
-    db.header.gatherer.understands = OLD;
-    db.header.owners.values_mut().for_each(|owner| owner.join.understands = OLD);
+    db.header.gatherer.program.understands = OLD;
+    db.header.owners.values_mut().for_each(|owner| owner.join.program.understands = OLD);
     db.tide().await;
     db.push(1, vec![incr("ungathered", 1)]).await;
     db.bucket.accept_earlier_formats();
@@ -72,7 +72,7 @@ async fn an_upgrade_that_is_finished_beside_new_processes_seals_only_the_old_log
     let (mut db, connect) = old_database().await;
     db.publish(|old| Manifest { features: Features::usual(), ..old }).await;
     db.take_over().await;
-    db.header.gatherer.understands = Features::known();
+    db.header.gatherer.program.understands = Features::known();
     let new_log = db.admit("london-3");
     db.tide().await;
 

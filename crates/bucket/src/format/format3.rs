@@ -91,7 +91,7 @@ pub(super) fn manifest(bytes: &[u8]) -> Result<Manifest> {
         generation: old.generation,
         epoch: old.epoch,
         compactor: old.compactor,
-        compactor_understands: old.compactor_understands,
+        compactor_program: old.compactor_understands.into(),
         opened: old.opened,
         runs: old.runs.into_iter().map(run).collect(),
         header: Arc::new(header(old.header)),

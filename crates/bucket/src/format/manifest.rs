@@ -8,7 +8,9 @@ use serde::{Deserialize, Serialize};
 use tidemark_crdt::{KeyWindow, LogId, Span, TideNo};
 
 use super::frame::{self, Kind};
-use super::{Features, History, MirrorManifest, PlaceInfo, PlaceList, Retention, Term, Terms};
+use super::{
+    Features, History, MirrorManifest, PlaceInfo, PlaceList, Program, Retention, Term, Terms,
+};
 use super::{Gathered, LogEnds, TideHeader, format3, invariants};
 use crate::sst::{KeyRange, Sst, SstMeta, SstWriter};
 use crate::{FileName, Nonce, ObjectKey, Result};
@@ -65,8 +67,8 @@ pub struct Manifest {
     pub epoch: u64,
     /// The name of the epoch's compactor. It is empty once that compactor has stepped down.
     pub compactor: String,
-    /// The format features that the epoch's compactor understands.
-    pub compactor_understands: Features,
+    /// The program of the epoch's compactor.
+    pub compactor_program: Program,
     /// Whether a replica or compactor has relied on what tide 1 holds. An import must come first.
     pub opened: bool,
     /// The database's settings.
@@ -144,7 +146,7 @@ impl Manifest {
             generation: 0,
             epoch: 0,
             compactor: String::new(),
-            compactor_understands: Features::known(),
+            compactor_program: Features::known().into(),
             opened: false,
             settings,
             header,

@@ -91,10 +91,10 @@ pub fn encoded() -> [Bytes; 17] {
 
 /// It names only the features of format 4, whatever a later version knows.
 fn empty_manifest() -> Manifest {
-    let (features, compactor_understands) = (Features::FORMAT_4, Features::FORMAT_4);
+    let (features, compactor_program) = (Features::FORMAT_4, Features::FORMAT_4.into());
     let mut new = Manifest::new(Nonce(0xdb), TERM, settings());
-    Arc::make_mut(&mut new.header).gatherer.understands = features;
-    Manifest { features, compactor_understands, ..new }
+    Arc::make_mut(&mut new.header).gatherer.program.understands = features;
+    Manifest { features, compactor_program, ..new }
 }
 
 fn places() -> PlaceList {
@@ -156,7 +156,7 @@ fn settings() -> Settings {
 }
 
 fn join_request() -> JoinRequest {
-    JoinRequest { name: "dispatch-7".into(), region: "sydney".into(), understands: Features(3) }
+    JoinRequest { name: "dispatch-7".into(), region: "sydney".into(), program: Features(3).into() }
 }
 
 pub fn header(tide: u64) -> TideHeader {
@@ -166,7 +166,7 @@ pub fn header(tide: u64) -> TideHeader {
         gatherer: GathererInfo {
             role: Role::Replica,
             name: "dispatch-1".into(),
-            understands: Features(5),
+            program: Features(5).into(),
         },
         tide,
         lineage: vec![TideId { term: Nonce(0xa0), tide: 21 }],
@@ -231,7 +231,7 @@ fn manifest(bottom: File, upper: File) -> Manifest {
         generation: 12,
         epoch: 3,
         compactor: "compactor-0".into(),
-        compactor_understands: Features(9),
+        compactor_program: Features(9).into(),
         opened: true,
         settings: settings(),
         header: Arc::new(header(40)),

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_bucket::format::{Features, Manifest};
+use tidemark_bucket::format::{Manifest, Program};
 use tidemark_bucket::timing::TURN_INTERVAL;
 use tidemark_bucket::{Error, Nonce, ObjectKey, Result, Versioned};
 use tidemark_places::{Kind, Places, Quorum};
@@ -122,9 +122,9 @@ impl FoldTask {
 /// `age`.
 pub(super) fn next_epoch(old: &Manifest, name: &str, age: Duration) -> Manifest {
     let (generation, epoch) = (old.generation + 1, old.epoch + 1);
-    let (compactor, compactor_understands) = (name.to_owned(), Features::known());
+    let (compactor, compactor_program) = (name.to_owned(), Program::running());
     let retention = old.retention.after(age);
-    Manifest { generation, epoch, compactor, compactor_understands, retention, ..old.clone() }
+    Manifest { generation, epoch, compactor, compactor_program, retention, ..old.clone() }
 }
 
 /// Makes a `claim` of whichever manifest is the newest, if that is vacant. A quorum's swap takes so long

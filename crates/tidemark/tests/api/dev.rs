@@ -58,6 +58,27 @@ async fn dev_keeps_its_data_and_leaves_no_process_behind() {
 }
 
 #[tokio::test]
+async fn two_databases_for_tests_run_side_by_side_and_leave_nothing_behind() {
+    let (temp, mut running) = (tempfile::tempdir().unwrap(), Vec::new());
+    for key in ["a", "b"] {
+        let mut command = Command::new(BINARY);
+        command.args(["dev", "--test"]).env("TMPDIR", temp.path()).current_dir(temp.path());
+        let mut dev = command.stdout(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
+        let url = BufReader::new(dev.stdout.take().unwrap()).lines().next_line().await.unwrap();
+        let replica = Client::at(url.unwrap().strip_prefix("http://").unwrap().parse().unwrap());
+        replica.write(&[set(key, 1)]).await.ok();
+        assert_eq!(replica.keys().await, [key]);
+        running.push((dev, replica));
+    }
+    for (mut dev, replica) in running {
+        kill_process(Pid::from_raw(dev.id().unwrap().cast_signed()).unwrap(), Signal::TERM)
+            .unwrap();
+        assert!(dev.wait().await.unwrap().success() && !replica.is_listening().await);
+    }
+    assert_eq!(temp.path().read_dir().unwrap().count(), 0);
+}
+
+#[tokio::test]
 async fn dev_passes_a_token_file_on_to_its_replicas_and_compactors() {
     let (data, port) = (tempfile::tempdir().unwrap(), Port::reserve().unwrap());
     let tokens = tempfile::NamedTempFile::new().unwrap();
@@ -97,6 +118,8 @@ async fn a_directory_can_be_opened_with_one_bucket_or_three() {
         let printed = String::from_utf8_lossy(&status.stdout);
         assert!(status.status.success(), "{status:?}");
         assert_eq!(printed.contains("sydney"), places == 3, "{printed}");
+        let version = printed.lines().find(|line| line.starts_with("Version")).unwrap();
+        assert!(version.contains(env!("CARGO_PKG_VERSION")), "{printed}");
 
         kill_process(Pid::from_raw(dev.id().unwrap().cast_signed()).unwrap(), Signal::INT).unwrap();
         assert!(dev.wait().await.unwrap().success());

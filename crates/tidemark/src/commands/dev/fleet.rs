@@ -74,14 +74,15 @@ impl Fleet {
         fs::create_dir_all(args.data.join("logs")).with_context(unusable)?;
 
         let last = args.port.checked_add(args.replicas - 1).context("choose a lower --port")?;
-        let sites = (args.port..=last).zip(Region::ALL.into_iter().cycle()).enumerate();
+        let ports = (args.port..=last).map(|port| if args.port == 0 { 0 } else { port });
+        let sites = ports.zip(Region::ALL.into_iter().cycle()).enumerate();
         let replicas =
             sites.map(|(i, (port, region))| Member::at(format!("replica-{i}"), region, port));
         let replicas = replicas.collect::<Result<_>>()?;
         let has_all_stores = args.places.regions() == Region::ALL;
         ensure!(has_all_stores || !args.quorum, "--quorum needs three places");
-        let compactors =
-            (0..COMPACTORS).map(|i| Member::at(format!("compactor-{i}"), Region::HOME, 0));
+        let compactors = (0..if args.test { 1 } else { COMPACTORS })
+            .map(|i| Member::at(format!("compactor-{i}"), Region::HOME, 0));
         let store = |&region| Member::at(buckets::store_name(region), region, 0);
         Ok(Self {
             replicas,
@@ -289,7 +290,7 @@ impl Fleet {
             }
             let logs = self.data.join("logs");
             ensure!(Instant::now() < deadline, "{addr} is not ready; see {}", logs.display());
-            tokio::time::sleep(Duration::from_millis(50)).await;
+            tokio::time::sleep(Duration::from_millis(10)).await;
         }
         Ok(())
     }

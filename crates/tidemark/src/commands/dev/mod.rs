@@ -12,7 +12,7 @@ mod welcome;
 use std::path::PathBuf;
 use std::pin::pin;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::value_parser;
 use tidemark_devstore::{Latency, Partition};
 use tidemark_replica::IndexDefinition;
@@ -29,9 +29,9 @@ pub struct Args {
     #[arg(long, env = "TIDEMARK_DATA", value_name = "DIR", default_value = "tidemark-data")]
     data: PathBuf,
 
-    /// The port of the first replica. The others take the ports that follow
+    /// The port of the first replica. The others take the ports that follow. With 0, each takes any
+    /// free port
     #[arg(long, env = "TIDEMARK_PORT", default_value_t = 7400)]
-    #[arg(value_parser = value_parser!(u16).range(1..))]
     port: u16,
 
     /// How many replicas to start. They are in us-east, london and sydney, in rotation
@@ -73,6 +73,14 @@ pub struct Args {
     // rows of its own. Set it to try the board. See journal/typescript-client.md.
     #[arg(long, env = "TIDEMARK_DEMO")]
     demo: bool,
+
+    /// Start an empty database for tests: one replica with no delay, on a free port. Print only its
+    /// URL, and delete the data at the end
+    // It is ready in a fraction of a second. Off because it keeps no data. Set it in a test's fixture.
+    // See journal/ranks.md.
+    #[arg(long, env = "TIDEMARK_TEST")]
+    #[arg(conflicts_with_all = ["data", "port", "replicas", "places", "quorum", "latency"])]
+    test: bool,
 }
 
 impl Args {
@@ -86,6 +94,16 @@ impl Args {
     }
 
     pub fn run(self) -> Result<()> {
+        if !self.test {
+            return self.run_fleet();
+        }
+        let folder = tempfile::Builder::new().prefix("tidemark-").tempdir();
+        let folder = folder.context("cannot make a temporary directory")?;
+        let (data, places, latency) = (folder.path().into(), Places::One, Latency::None);
+        Self { data, port: 0, replicas: 1, places, latency, ..self }.run_fleet()
+    }
+
+    fn run_fleet(self) -> Result<()> {
         process::run(1, async {
             let stop = pin!(process::shutdown_signal()?);
             let mut fleet = Fleet::plan(&self)?;
@@ -95,7 +113,7 @@ impl Args {
                     true => demo::start(&fleet.replicas).await?,
                     false => JoinSet::new(),
                 };
-                welcome::print(&fleet);
+                welcome::print(&fleet, self.test);
                 fleet.supervise().await
             };
             let result = tokio::select! {

@@ -7,8 +7,11 @@ use tidemark_devstore::Latency;
 
 use super::fleet::{Fleet, Member};
 
-pub fn print(fleet: &Fleet) {
-    let text = format!("\nTidemark is ready.\n\n{}\n{}", members(fleet), suggestions(fleet));
+pub fn print(fleet: &Fleet, only_url: bool) {
+    let text = match only_url {
+        true => format!("http://{}\n", fleet.replicas[0].addr),
+        false => format!("\nTidemark is ready.\n\n{}\n{}", members(fleet), suggestions(fleet)),
+    };
     // Whoever started the cluster may have closed stdout, and the cluster should keep running.
     let _ = std::io::stdout().write_all(text.as_bytes());
 }
