@@ -96,6 +96,10 @@ impl<F: Field> Fields<F> {
         self.0.into_vec().into_iter()
     }
 
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

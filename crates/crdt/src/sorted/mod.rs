@@ -13,6 +13,7 @@ mod tests;
 mod tree;
 
 use std::borrow::Borrow;
+use std::cmp::Ordering;
 
 pub(crate) use self::inline::InlineList;
 pub(crate) use self::tree::{NODE_CAPACITY, SortedList};
@@ -24,6 +25,11 @@ pub(crate) trait Keyed: Clone {
     const HAD_OTHER_ORDER: bool = false;
 
     fn key(&self) -> impl Borrow<Self::Key>;
+
+    /// How this item's key compares with `key`. An item whose key is computed can do this faster.
+    fn compare(&self, key: &Self::Key) -> Ordering {
+        self.key().borrow().cmp(key)
+    }
 }
 
 impl<K: Ord + Clone, V: Clone> Keyed for (K, V) {

@@ -206,10 +206,15 @@ impl<T: Keyed> SortedList<T> {
 
     /// As [`Self::from_sorted`], for items that come from stored bytes.
     pub(super) fn from_stored<E: de::Error>(mut items: Vec<T>) -> Result<Self, E> {
-        if T::HAD_OTHER_ORDER {
-            items.sort_unstable_by(|a, b| a.key().borrow().cmp(b.key().borrow()));
+        let is_sorted =
+            |items: &[T]| items.is_sorted_by(|a, b| a.compare(b.key().borrow()).is_lt());
+        if is_sorted(&items) {
+            return Ok(Self::from_sorted(items));
         }
-        if !items.is_sorted_by(|a, b| a.key().borrow() < b.key().borrow()) {
+        if T::HAD_OTHER_ORDER {
+            items.sort_unstable_by(|a, b| a.compare(b.key().borrow()));
+        }
+        if !is_sorted(&items) {
             return Err(E::custom("the items are not in key order"));
         }
         Ok(Self::from_sorted(items))
@@ -220,12 +225,12 @@ impl<T: Keyed> Branch<T> {
     /// The index of the child that has `key`, or would have it.
     fn child_for(&self, key: &T::Key) -> usize {
         self.children[1..]
-            .partition_point(|child| child.first().is_some_and(|first| first.key().borrow() <= key))
+            .partition_point(|child| child.first().is_some_and(|first| first.compare(key).is_le()))
     }
 }
 
 fn search<T: Keyed>(items: &[T], key: &T::Key) -> Result<usize, usize> {
-    items.binary_search_by(|item| item.key().borrow().cmp(key))
+    items.binary_search_by(|item| item.compare(key))
 }
 
 fn split_if_overfull<E>(entries: &mut Vec<E>) -> Option<Vec<E>> {
