@@ -75,6 +75,7 @@ The code, its tests and its reviews are all the work of language models. An *ind
 | Entry | Subject |
 |---|---|
 | [racing](racing.md) | Several PUTs and polls for each tide, upload windows, and signing with a kept key. |
+| [write-path](write-path.md) | From a write to its tide: a budget that buys bursts of GETs, racing segments and shorter gaps. |
 | [few-writers](few-writers.md) | Writes at a few replicas, a gap that follows the rate, and rare probes of idle logs. |
 | [express](express.md) | The sessions of S3 Express One Zone. |
 | [unordered-listings](unordered-listings.md) | Stores that list in no order. |
@@ -96,6 +97,7 @@ The code, its tests and its reviews are all the work of language models. An *ind
 | [scans](scans.md) | Scans that do not open every recent tide. |
 | [any-traffic](any-traffic.md) | Fewer GETs and less decoding for scans, new rows and deleted rows, and a target that was missed. |
 | [indexes](indexes.md) | Secondary indexes: when they are updated, and in which engine. |
+| [live-queries](live-queries.md) | Exact sums, live queries, and watches that sleep. |
 | [disk-quota](disk-quota.md) | Keeping a replica's files within `--disk`. |
 
 ### Overload
@@ -170,6 +172,7 @@ The code, its tests and its reviews are all the work of language models. An *ind
 |---|---|
 | [scale](scale.md) | 1,000 logs, and 300,000 writes a second. |
 | [thousand-replicas](thousand-replicas.md) | 1,000 replicas with a quorum, and the delay in the network. |
+| [where-the-time-goes](where-the-time-goes.md) | The main job at full size: its phases beside the limit, what the machines do, and who is last. |
 | [billions-of-rows](billions-of-rows.md) | Larger blocks, so that the index fits in a replica. |
 
 ### The code itself

@@ -4,7 +4,19 @@ import { Batches } from "./batches.js";
 import * as calls from "./calls.js";
 import { Fleet } from "./fleet.js";
 import type { Json } from "./json.js";
-import type { Answer, Digest, Fields, Op, Page, Row, RowId, Saved } from "./model.js";
+import { LiveQuery } from "./live-query.js";
+import type {
+  Answer,
+  Digest,
+  Fields,
+  Groups,
+  Op,
+  Page,
+  Row,
+  RowId,
+  Saved,
+  Totals,
+} from "./model.js";
 import type * as options from "./options.js";
 import { allRows, type Rows } from "./rows.js";
 import { Session } from "./session.js";
@@ -133,6 +145,20 @@ export class Client {
     return this.#send(calls.count(table, index, options));
   }
 
+  /** That number, and the exact sums of some `fields` of the index. */
+  async sum(table: string, index: string, options: options.SumOptions): Promise<Answer<Totals>> {
+    return this.#send(calls.sum(table, index, options));
+  }
+
+  /** Up to `limit` groups, one for each value of the first field that `equals` leaves open. */
+  async groups(
+    table: string,
+    index: string,
+    options: options.GroupOptions = {},
+  ): Promise<Answer<Groups>> {
+    return this.#send(calls.groups(table, index, options));
+  }
+
   /** The names of the tables that have any row, in order. */
   async tables(options: options.ReadOptions = {}): Promise<Answer<string[]>> {
     return this.#send(calls.tables(options));
@@ -151,6 +177,15 @@ export class Client {
   /** Changes to a table's rows, from when this resolves or from a bookmark. Close it when done. */
   async watch(table: string, options: options.WatchOptions = {}): Promise<Watch> {
     return Watch.open(this.#fleet, this.#session, table, options);
+  }
+
+  /** Reads every row that `query` would find, and then follows them. Close it when done. */
+  async liveQuery(
+    table: string,
+    index: string,
+    options: options.Selection = {},
+  ): Promise<LiveQuery> {
+    return LiveQuery.open(this.#fleet, this.#session, [table, index], options);
   }
 
   /** Closes the connections, unless this is a `session` that only borrows them. */

@@ -75,18 +75,27 @@ const calls = {
   query_page: (db, given) => answer(db.queryPage(given.table, given.index, options(given))),
   query: (db, given) => allRows(given, (all) => db.query(given.table, given.index, all)),
   count: (db, given) => answer(db.count(given.table, given.index, options(given))),
+  sum: (db, given) => answer(db.sum(given.table, given.index, options(given))),
+  groups: (db, given) => answer(db.groups(given.table, given.index, options(given))),
   tables: (db, given) => answer(db.tables(given)),
   digest: (db, given) => answer(db.digest(given)),
   status: (db) => db.status(),
   watch: async (db, given) => keep(await db.watch(given.table, given)),
   bookmark: (watch) => watch.bookmark,
   close_watch: (watch) => watch.close(),
-  async next(watch) {
-    const { type, version, ...event } = (await watch.next()).value;
-    const kind = { change: "Change", key: "KeyChange", tooLarge: "TooLarge", reset: "Reset" }[type];
-    return { [kind]: { ...event, version: version && versionOf(version) } };
-  },
+  next,
+  live_query: async (db, given) =>
+    keep(await db.liveQuery(given.table, given.index, options(given))),
+  live_rows: (live) => [[...live.rows.values()], [...live.tooLarge]],
+  live_next: next,
+  close_live: (live) => live.close(),
 };
+
+async function next(watch) {
+  const { type, version, ...event } = (await watch.next()).value;
+  const kind = { change: "Change", key: "KeyChange", tooLarge: "TooLarge", reset: "Reset" }[type];
+  return { [kind]: { ...event, version: version && versionOf(version) } };
+}
 
 async function outcome(work) {
   try {

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use tidemark_api::{Groups, Totals};
 use tidemark_bucket::format::TideId;
 use tidemark_bucket::sst::KeyRange;
 use tidemark_bucket::{Bucket, Nonce};
@@ -16,11 +17,12 @@ use tokio::time::Instant;
 use crate::changes::Changes;
 use crate::definition::IndexDefinition;
 use crate::entries::Entries;
+use crate::entry_log::EntryLogs;
 use crate::files::{Files, Result};
 use crate::overlay::{Overlay, PageEntries};
 use crate::page_cache::PageCache;
 use crate::recent_rows::RecentRows;
-use crate::search::Search;
+use crate::search::{Search, Summed};
 use crate::selection::Selection;
 use crate::slot::{IndexState, IndexStatus, Slot};
 use crate::tree::{Tree, write_run};
@@ -30,6 +32,8 @@ use crate::tree::{Tree, write_run};
 const MIN_UNSAVED_MEMORY: usize = 32 << 20;
 /// A tide's changes to an index are not spilled while they take less than this.
 const MIN_BATCH_MEMORY: usize = 1 << 20;
+/// The log of an index that has live queries may take at least this much.
+const MIN_LOG_MEMORY: usize = 4 << 20;
 
 /// The resources of a replica's indexes.
 #[derive(Clone, Copy, Debug)]
@@ -37,7 +41,7 @@ pub struct Options {
     /// The database whose rows are indexed.
     pub database: Nonce,
     /// Bytes of memory: half for [`RecentRows`], a quarter for the changes that are not in runs
-    /// yet, and a quarter for a build's sort buffers.
+    /// yet, and a quarter for a build's sort buffers. An index with live queries takes another quarter.
     pub memory: usize,
     /// A file is finished when it has this many bytes.
     pub file_size: usize,
@@ -71,6 +75,7 @@ pub struct Indexes {
     pub(crate) state: Mutex<State>,
     changed: Notify,
     recent_rows: RecentRows,
+    entry_logs: EntryLogs,
     turn: tokio::sync::Mutex<()>,
     /// The tide of the last checkpoint. It is locked while the next is made.
     pub(crate) saved_tide: tokio::sync::Mutex<TideNo>,
@@ -108,6 +113,7 @@ impl Indexes {
             state: Mutex::new(State { tide: None, slots }),
             changed: Notify::new(),
             recent_rows: RecentRows::new(options.memory / 2),
+            entry_logs: EntryLogs::new((options.memory / 4).max(MIN_LOG_MEMORY)),
             turn: Default::default(),
             saved_tide: Default::default(),
         }
@@ -130,6 +136,11 @@ impl Indexes {
     /// The cache of those registers.
     pub fn recent_rows(&self) -> &RecentRows {
         &self.recent_rows
+    }
+
+    /// What the indexes keep for their live queries.
+    pub fn entry_logs(&self) -> &EntryLogs {
+        &self.entry_logs
     }
 
     /// The fast path for reading the indexes' files.
@@ -322,6 +333,20 @@ impl Reader<'_> {
     pub async fn count(&self, overlay: Overlay<'_>) -> Result<u64> {
         let counted = self.search(overlay.selection).count(overlay.count_change).await;
         counted.map_err(|problem| self.discard(&problem))
+    }
+
+    /// The totals of the selection of `overlay`, with its changes.
+    pub async fn totals(&self, overlay: Overlay<'_>) -> Result<Summed<Totals>> {
+        let changes = overlay.tallies.expect("the overlay is for totals");
+        let totals = self.search(overlay.selection).totals(changes).await;
+        totals.map_err(|problem| self.discard(&problem))
+    }
+
+    /// The first `limit` groups of the selection of `overlay`, with its changes.
+    pub async fn groups(&self, overlay: Overlay<'_>, limit: usize) -> Result<Summed<Groups>> {
+        let changes = overlay.tallies.expect("the overlay is for totals");
+        let groups = self.search(overlay.selection).groups(changes, limit).await;
+        groups.map_err(|problem| self.discard(&problem))
     }
 
     /// Discards the index because of `problem`, and says why the query gets no answer.
