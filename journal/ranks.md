@@ -39,3 +39,24 @@ Three cases needed more than that:
 - **Digests, and the keys of a `load`,** hash a row's encoding. `ranks` is last and left out if empty, so those of other rows are unchanged.
 
 Parquet files leave ranks out. The export and the digest of a large row hold its ranks in memory, though not its values.
+
+A wrong step: ranks were first counted in the sizes that a large row's directory stores. `verify` computes those again, so it would have refused such a row of an earlier version. No test showed that, and reading the code did.
+
+## What the join costs
+
+A program gathers 100 tides of 1,000 sets from 300 logs, on three registers of each row. It encodes, decodes and joins each delta, drops stable metadata, and reads the row.
+The figures are millions of instructions by `valgrind --tool=cachegrind`, in a release build. They include making the writes.
+
+| Rows | `79223a66` | No ranks, first version | The key is compared without being built | Losers are sought only if two values are stable, lists are sorted only if needed, and a read finds each winner once | All sets have ranks |
+|--:|--:|--:|--:|--:|--:|
+| 100,000 | 1,214 | 1,245 | 1,251 | **1,227** | 1,442 |
+| 1,000 | 957 | 1,011 | 1,010 | **958** | 1,284 |
+| 3 | 676 | 815 | 713 | **689** | 909 |
+
+So rows without ranks take 0 to 2% more instructions in the join, where the aim was none. Their bytes and their memory are exactly as before. A time in milliseconds as the rank adds 6 bytes to a value before compression.
+Inserting a read's registers straight into their map gave 1,187 and 933. It was dropped, since it compares more names for rows with more than a few registers.
+
+## Small things from the same service
+
+- **Versions in `status`.** Each process already stored the features that it understands, as a variable-length integer. Its version is now the high half of that integer, so no object got a new field, and the simulator's bytes are the same.
+- **`dev --test`** is `dev` with other defaults, one compactor, and a poll every 10 ms in place of 50. One process would start sooner, but would not be the program that users deploy.
