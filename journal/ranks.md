@@ -60,3 +60,9 @@ Inserting a read's registers straight into their map gave 1,187 and 933. It was 
 
 - **Versions in `status`.** Each process already stored the features that it understands, as a variable-length integer. Its version is now the high half of that integer, so no object got a new field, and the simulator's bytes are the same.
 - **`dev --test`** is `dev` with other defaults, one compactor, and a poll every 10 ms in place of 50. One process would start sooner, but would not be the program that users deploy.
+
+`dev --test` printed its URL after 0.41 to 0.54 s in five starts of a debug build, on 32 cores with a load of over 100. Ranked writes have cases in `scripts/speed`, which have not been run yet.
+
+## Planted bugs
+
+Seven of the nine in `ranks.bugs` failed a law at once, and `ranked_set_is_no_touch` fails seed 15 of the kind `ranks`. `stable_rank_hides_unset` escaped 9,000 random histories, and now fails a law of its own.

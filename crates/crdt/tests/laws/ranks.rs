@@ -87,3 +87,14 @@ fn the_stored_form_of_a_rank_does_not_change() {
     row.encode(&mut bytes);
     assert_eq!(bytes, [0, 1, 1, b'f', 1, 0, 2, 1, b'0', 3, 0, 0]);
 }
+
+#[test]
+fn an_unset_that_has_lost_to_a_rank_still_replaces_a_higher_one_beneath() {
+    let (mut row, mut upper) = (Row::default(), Row::default());
+    join(&mut row, 2, &[(1, write(1, 1, &[Some(Some(9))]))]);
+    let lowering = write(2, 2, &[None, Some(Some(4))]);
+    upper.join(gather(3, [(1, &lowering)]).next().unwrap().1, 2);
+    upper.drop_stable_metadata(3, false);
+    row.join(upper, 0);
+    assert_eq!(row.rank(&"f".into()), Some(4));
+}
