@@ -31,9 +31,9 @@ def main(urls: list[str]) -> None:
                 work.result()
         print(f"us-east  routed {len(WEIGHTS)} shipments to SYD, while london put them on hold")
 
-        held = sydney.count(TABLE, INDEX, ["SYD", "held"], pull="strong").value
-        print(f"sydney   counts {held} on hold at SYD")
-        for row in sydney.query(TABLE, INDEX, ["SYD", "held"], from_=990):
+        for it in sydney.groups(TABLE, INDEX, ["SYD"], sum=["kg"], pull="strong").value.groups:
+            print(f"sydney   counts {it.count} {it.value} at SYD, with {it.sums['kg']} kg in all")
+        for row in sydney.query(TABLE, INDEX, ["SYD", "held"], from_=990, reverse=True):
             print(f"sydney   needs the forklift for {row.key} ({row.registers['kg']} kg)")
 
         sydney.write([row.id.delete() for row in sydney.query(TABLE, INDEX, ["SYD"], prefix="PL-")])
