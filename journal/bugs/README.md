@@ -40,6 +40,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [changes_refuses_a_snapshot_of_a_stopped_database](changes_refuses_a_snapshot_of_a_stopped_database.md) | `changes` refused a snapshot that was made while nobody gathered |
 | [changes_skips_writes_around_a_takeover](changes_skips_writes_around_a_takeover.md) | `changes` skipped writes around a takeover |
 | [checked_delete_erases_a_waiting_conditional_write](checked_delete_erases_a_waiting_conditional_write.md) | A checked delete erased a conditional write that was waiting |
+| [checked_delete_overrules_a_write_with_if_exists](checked_delete_overrules_a_write_with_if_exists.md) | A delete with `unchanged_since` erased a saved write with `if_exists` |
 | [claims_collide_for_ever](claims_collide_for_ever.md) | Two healthy compactors claimed for ever, and nothing was compacted |
 | [client_skips_a_replica_that_has_just_recovered](client_skips_a_replica_that_has_just_recovered.md) | A client skipped a replica that had just recovered |
 | [clock_behind_at_the_start_delays_expiry](clock_behind_at_the_start_delays_expiry.md) | A store's clock that is behind as a gatherer starts can delay expiry for a day (open) |
@@ -78,6 +79,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [cut_emoji_spoils_a_parquet_column](cut_emoji_spoils_a_parquet_column.md) | One text with half an emoji made a Parquet export unreadable |
 | [cut_link_leaves_a_place_unswept](cut_link_leaves_a_place_unswept.md) | A cut link left a quorum's place unswept |
 | [cut_off_replica_floods_store](cut_off_replica_floods_store.md) | A cut-off replica flooded the store with connections |
+| [damaged_carrier_stops_a_quorum_without_one_place](damaged_carrier_stops_a_quorum_without_one_place.md) | A damaged carrier stopped a quorum while one place was down |
 | [damaged_copy_replaces_a_seal](damaged_copy_replaces_a_seal.md) | An old copy of a tide was put over the seal that had won its slot |
 | [damaged_local_disk_raises_bucket_alarm](damaged_local_disk_raises_bucket_alarm.md) | Damage to a replica's own disk raised the alarm for a corrupt bucket |
 | [damaged_local_snapshot_fails_reads](damaged_local_snapshot_fails_reads.md) | A quorum's replica went on reading a local snapshot that it had given up |
@@ -157,6 +159,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [gateway_404_stops_processes](gateway_404_stops_processes.md) | Processes exited while one gateway answered 404 |
 | [gateway_page_passes_for_a_users_file](gateway_page_passes_for_a_users_file.md) | A gateway's page passed for a file in a bucket |
 | [gatherer_stops_before_it_can_go_home](gatherer_stops_before_it_can_go_home.md) | A gatherer that changed its home stopped before it had its promise |
+| [gatherer_stops_without_its_signal](gatherer_stops_without_its_signal.md) | After a very short rollback, one replica of a large fleet went on |
 | [gatherer_with_most_reads_denied_offers_late](gatherer_with_most_reads_denied_offers_late.md) | A gatherer with a few lucky reads made offers too rarely for a far standby |
 | [gatherer_with_throttled_reads_stays](gatherer_with_throttled_reads_stays.md) | A gatherer whose reads alone get 503s keeps its role (open) |
 | [gatherers_on_slow_links_replace_each_other](gatherers_on_slow_links_replace_each_other.md) | On slow links, gatherers replaced each other for minutes |
@@ -550,6 +553,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [unpublished_move_makes_a_place_a_copy](unpublished_move_makes_a_place_a_copy.md) | A quorum's new place was refused as a copy |
 | [unread_answers_stop_reads](unread_answers_stop_reads.md) | A client that read nothing got other clients' scans refused |
 | [upgrade_leaves_old_segments_without_a_second_object](upgrade_leaves_old_segments_without_a_second_object.md) | After a quorum's upgrade, one lost object could cost saved writes |
+| [upgrade_misses_a_place_that_still_counts](upgrade_misses_a_place_that_still_counts.md) | A place that missed a quorum's upgrade denied saved writes |
 | [upgrade_refuses_a_quorum](upgrade_refuses_a_quorum.md) | `upgrade` refused a quorum |
 | [upgrade_waits_for_processes_of_format_3](upgrade_waits_for_processes_of_format_3.md) | `upgrade` from format 3 failed because of replicas that could no longer run |
 | [url_is_cut_at_hash](url_is_cut_at_hash.md) | A write to `s3://b/depot#2/trial` landed in `s3://b/depot#1/live` |

@@ -14,6 +14,7 @@ use tidemark_crdt::{Dot, LogId, Position, Seq, TideNo};
 use tokio::time::Instant;
 
 use super::clocks::LogClock;
+use super::conditions::is_intent;
 use super::keyed::Verdicts;
 use super::{Oracle, Promise, Violation, WriteId, ensure};
 use crate::machine::Process;
@@ -75,6 +76,7 @@ impl Log {
             == Segment {
                 carried: segment.carried.clone(),
                 next_places: segment.next_places,
+                is_next_empty: segment.is_next_empty,
                 ..first
             }
     }
@@ -98,9 +100,11 @@ impl Log {
         let (Ok(Some(carrier)), Ok(Some(before))) = (self.segment(at), self.segment(before)) else {
             return true;
         };
-        // The places of the next segment are only a hint, which no carrier repeats.
-        carrier.previous(at).ok().flatten()
-            == Some(Segment { carried: Vec::new(), next_places: 0, ..before })
+        let is_as_announced = !before.is_next_empty || carrier.writes.is_empty();
+        // No carrier repeats what a segment says about the next.
+        let carried =
+            Segment { carried: Vec::new(), next_places: 0, is_next_empty: false, ..before };
+        is_as_announced && carrier.previous(at).ok().flatten() == Some(carried)
     }
 
     /// The segment after those that count, if its slot or the next has had it.
@@ -320,6 +324,7 @@ impl Oracle {
             let dot = Dot { position, index };
             match write.is_proposal() {
                 true => drop(self.undecided.insert(dot, write)),
+                false if is_intent(&write) => {}
                 false => drop(self.count(dot, write, None)?),
             }
         }
