@@ -21,7 +21,10 @@ const MAX_LIMBS: usize = 1 << 14;
 /// A sum of numbers, each times its weight.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Sum {
-    /// The factor of each power of [`BASE`], unless that is zero.
+    /// The limbs on either side of the point, which are all that most numbers have.
+    fraction: i128,
+    whole: i128,
+    /// The factor of each other power of [`BASE`], unless that is zero.
     limbs: BTreeMap<i64, i128>,
     has_overflowed: bool,
 }
@@ -42,6 +45,14 @@ impl Sum {
     }
 
     fn add_limb(&mut self, place: i64, value: i128) {
+        match place {
+            -1 => self.fraction += value,
+            0 => self.whole += value,
+            _ => self.add_to_map(place, value),
+        }
+    }
+
+    fn add_to_map(&mut self, place: i64, value: i128) {
         let is_full = self.limbs.len() >= MAX_LIMBS;
         match self.limbs.entry(place) {
             _ if value == 0 => {}
@@ -79,10 +90,12 @@ impl Sum {
     /// Carries until no limb is above half of [`BASE`], so that the highest gives the sum's sign and
     /// size. Fails if a limb is left beyond [`MAX_PLACE`].
     fn into_balanced_limbs(mut self) -> Option<BTreeMap<i64, i128>> {
+        self.add_to_map(-1, self.fraction);
+        self.add_to_map(0, self.whole);
         let mut balanced = BTreeMap::new();
         while let Some((place, limb)) = self.limbs.pop_first() {
             let carry = (limb + BASE / 2).div_euclid(BASE);
-            self.add_limb(place + 1, carry);
+            self.add_to_map(place + 1, carry);
             if limb != carry * BASE {
                 balanced.insert((place.abs() <= MAX_PLACE).then_some(place)?, limb - carry * BASE);
             }

@@ -9,6 +9,9 @@ pub(crate) type EntryRange = Range<Vec<u8>>;
 const MIN_RADIX_ITEMS: usize = 8;
 const MAX_RADIX_DEPTH: usize = 128;
 
+/// Decoding reserves no more than this in advance, whatever the stored lengths claim.
+const MAX_RESERVED_BYTES: usize = 1 << 20;
+
 /// No entry, value or row key starts with this byte, and no row key has it.
 pub(crate) const ABOVE_ALL: u8 = 0xff;
 
@@ -168,7 +171,9 @@ impl Entries {
     /// The inverse of [`Self::encode`].
     pub(crate) fn decode(stored: &[u8]) -> Option<Self> {
         let (lengths, mut suffixes) = postcard::take_from_bytes::<Lengths>(stored).ok()?;
-        let (mut bytes, mut items) = (Vec::new(), Vec::with_capacity(lengths.len()));
+        let size = lengths.iter().map(|&(shared, own, _)| shared as usize + own as usize).sum();
+        let mut bytes = Vec::with_capacity(usize::min(size, MAX_RESERVED_BYTES));
+        let mut items = Vec::with_capacity(lengths.len());
         let mut previous = 0;
         for (shared, own, weight) in lengths {
             let (start, shared_end) = (bytes.len(), previous + shared as usize);
