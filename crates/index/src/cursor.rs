@@ -59,9 +59,9 @@ impl Cursor {
         self.block.weight(self.direction.first(&mut self.positions).expect("it has an entry"))
     }
 
-    /// Passes the entries of this block that come before `cut`, and returns their positions.
-    pub fn advance_in_block(&mut self, cut: &[u8]) -> Range<usize> {
-        let (passed, left) = self.direction.split(&self.positions, self.block.seek(cut));
+    /// Passes the entries of this block that come before `boundary`, and returns their positions.
+    pub fn advance_in_block(&mut self, boundary: &[u8]) -> Range<usize> {
+        let (passed, left) = self.direction.split(&self.positions, self.block.seek(boundary));
         self.positions = left;
         passed
     }
@@ -77,12 +77,12 @@ impl Cursor {
         Ok(true)
     }
 
-    /// Passes the entries before `cut`, without reading the blocks that have only such entries.
+    /// Passes the entries before `boundary`, without reading the blocks that have only such entries.
     /// Returns whether an entry is left.
-    pub async fn skip_to(&mut self, cut: &[u8], files: &Files) -> Result<bool> {
-        self.advance_in_block(cut);
+    pub async fn skip_to(&mut self, boundary: &[u8], files: &Files) -> Result<bool> {
+        self.advance_in_block(boundary);
         if let Some(rest) = self.rest.as_mut().filter(|_| self.positions.is_empty()) {
-            rest.skip_to(cut);
+            rest.skip_to(boundary);
         }
         self.fill(files).await
     }
@@ -146,9 +146,9 @@ impl LaterBlocks {
         self.open = None;
     }
 
-    fn skip_to(&mut self, cut: &[u8]) {
+    fn skip_to(&mut self, boundary: &[u8]) {
         while let Some(slice) = self.slices.front_mut() {
-            let (start, end) = self.direction.pick((cut, &*slice.range.end), (&[], cut));
+            let (start, end) = self.direction.pick((boundary, &*slice.range.end), (&[], boundary));
             match slice.clipped(start, end) {
                 Some(rest) => {
                     *slice = rest;
@@ -158,8 +158,8 @@ impl LaterBlocks {
             }
         }
         if let Some((directory, unread)) = &mut self.open {
-            let at_cut = directory.blocks.seek(cut);
-            let wanted = self.direction.pick(at_cut..usize::MAX, 0..at_cut + 1);
+            let at_boundary = directory.blocks.seek(boundary);
+            let wanted = self.direction.pick(at_boundary..usize::MAX, 0..at_boundary + 1);
             self.read.retain(|(number, _)| wanted.contains(number));
             let left = unread.start.max(wanted.start)..unread.end.min(wanted.end);
             if left != *unread {

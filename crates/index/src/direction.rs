@@ -1,7 +1,7 @@
 //! The two orders in which entries can be read.
 //!
-//! A *cut* lies just below some bytes, whichever the direction. It divides the entries into those
-//! that are read before it and those that are read after it.
+//! A *boundary* lies just below some bytes, whichever the direction. It divides the entries into
+//! those that are read before it and those that are read after it.
 
 use std::cmp::Ordering;
 use std::ops::Range;
@@ -21,27 +21,27 @@ impl Direction {
         self.pick(a, b).cmp(self.pick(b, a))
     }
 
-    pub fn is_before(self, entry: &[u8], cut: &[u8]) -> bool {
-        (entry < cut) == (self == Self::Ascending)
+    pub fn is_before(self, entry: &[u8], boundary: &[u8]) -> bool {
+        (entry < boundary) == (self == Self::Ascending)
     }
 
-    /// The cut at which reading `range` ends.
+    /// The boundary at which reading `range` ends.
     pub fn end_of(self, range: &EntryRange) -> &[u8] {
         self.pick(&range.end, &range.start)
     }
 
-    /// The cut that follows `entry` at once.
-    pub fn cut_after(self, entry: &[u8]) -> Vec<u8> {
+    /// The boundary that follows `entry` at once.
+    pub fn boundary_after(self, entry: &[u8]) -> Vec<u8> {
         match self {
             Self::Ascending => successor(entry),
             Self::Descending => entry.to_vec(),
         }
     }
 
-    /// The parts of `range` that are read before and after `cut`. Either may be empty.
-    pub fn split<T: Ord + Clone>(self, range: &Range<T>, cut: T) -> (Range<T>, Range<T>) {
-        let cut = cut.min(range.end.clone()).max(range.start.clone());
-        let (low, high) = (range.start.clone()..cut.clone(), cut..range.end.clone());
+    /// The parts of `range` that are read before and after `boundary`. Either may be empty.
+    pub fn split<T: Ord + Clone>(self, range: &Range<T>, boundary: T) -> (Range<T>, Range<T>) {
+        let boundary = boundary.min(range.end.clone()).max(range.start.clone());
+        let (low, high) = (range.start.clone()..boundary.clone(), boundary..range.end.clone());
         match self {
             Self::Ascending => (low, high),
             Self::Descending => (high, low),

@@ -96,42 +96,42 @@ impl<'a> Merge<'a> {
         cursor.is_block_used_up().then(|| PeekMut::pop(cursor))
     }
 
-    /// Takes the first cursor out of the heap, if its entry comes before `cut`.
-    fn pop_before(&mut self, cut: &[u8]) -> Option<Cursor> {
+    /// Takes the first cursor out of the heap, if its entry comes before `boundary`.
+    fn pop_before(&mut self, boundary: &[u8]) -> Option<Cursor> {
         let cursor = self.cursors.peek_mut()?;
-        self.direction.is_before(cursor.entry(), cut).then(|| PeekMut::pop(cursor))
+        self.direction.is_before(cursor.entry(), boundary).then(|| PeekMut::pop(cursor))
     }
 
-    /// Skips the entries before `cut`, without reading the blocks that have only such entries.
-    pub async fn skip_to(&mut self, cut: &[u8]) -> Result<()> {
-        while let Some(mut cursor) = self.pop_before(cut) {
+    /// Skips the entries before `boundary`, without reading the blocks that have only such entries.
+    pub async fn skip_to(&mut self, boundary: &[u8]) -> Result<()> {
+        while let Some(mut cursor) = self.pop_before(boundary) {
             self.entries_this_turn += ENTRIES_PER_SKIP;
-            if cursor.skip_to(cut, self.files).await? {
+            if cursor.skip_to(boundary, self.files).await? {
                 self.cursors.push(cursor);
             }
         }
         Ok(())
     }
 
-    /// Moves the entries of `selection` that come before `cut` into `tally`. It takes them a block at
-    /// a time, and not in order.
+    /// Moves the entries of `selection` that come before `boundary` into `tally`. It takes them a
+    /// block at a time, and not in order.
     pub async fn tally_to(
         &mut self,
-        cut: &[u8],
+        boundary: &[u8],
         selection: &Selection,
         tally: &mut Tally<'_>,
     ) -> Result<()> {
         let direction = self.direction;
-        while let Some(mut cursor) = self.pop_before(cut) {
-            let passed = cursor.advance_in_block(cut);
+        while let Some(mut cursor) = self.pop_before(boundary) {
+            let passed = cursor.advance_in_block(boundary);
             tally.add_all(&cursor.block, passed.clone());
-            let last = direction.last(passed.clone()).expect("its entry is before the cut");
-            let mut next = direction.cut_after(cursor.block.entry(last));
+            let last = direction.last(passed.clone()).expect("its entry is before the boundary");
+            let mut next = direction.boundary_after(cursor.block.entry(last));
             if selection.needs_only_weights() && passed.len() == cursor.block.len() {
                 // The group is long, so the directories give its weight sooner than its blocks.
-                let rest = direction.pick(next.clone()..cut.to_vec(), cut.to_vec()..next);
+                let rest = direction.pick(next.clone()..boundary.to_vec(), boundary.to_vec()..next);
                 tally.count += cursor.weight_ahead(&rest, self.files).await?;
-                next = cut.to_vec();
+                next = boundary.to_vec();
             } else if let Some(selected) = selection.skip_from(cursor.block.entry(last)) {
                 next = selected;
             }

@@ -80,7 +80,7 @@ impl<'a> Search<'a> {
             if tally.count == 0 {
                 emptied += 1;
                 if emptied == MAX_REMOVED_ENTRIES && !selection.is_filtered() {
-                    self.report_waste_before(selection.cut_after_group(&group));
+                    self.report_waste_before(selection.boundary_after_group(&group));
                 }
             } else if page.groups.len() == limit || size > MAX_GROUPS_SIZE {
                 page.next = Some(selection.cursor_after(&last).into());
@@ -104,12 +104,14 @@ impl<'a> Search<'a> {
         changes: &mut Tallies<'a>,
     ) -> Result<Tally<'a>> {
         let mut tally = changes.remove(group).unwrap_or_else(|| Tally::new(self.selection));
-        merge.tally_to(&self.selection.cut_after_group(group), self.selection, &mut tally).await?;
+        merge
+            .tally_to(&self.selection.boundary_after_group(group), self.selection, &mut tally)
+            .await?;
         if tally.is_possible() { Ok(tally) } else { Err(INCONSISTENT.into()) }
     }
 
-    fn report_waste_before(&self, cut: Vec<u8>) {
-        (self.on_waste)(self.selection.direction.split(&self.selection.range, cut).0);
+    fn report_waste_before(&self, boundary: Vec<u8>) {
+        (self.on_waste)(self.selection.direction.split(&self.selection.range, boundary).0);
     }
 
     /// Shows each entry to `take`, until that returns false.
@@ -123,10 +125,10 @@ impl<'a> Search<'a> {
                 _ => return Err(INCONSISTENT.into()),
             }
             if weight == 0 && removed.is_multiple_of(MAX_REMOVED_ENTRIES) && removed > present {
-                self.report_waste_before(self.selection.direction.cut_after(entry));
+                self.report_waste_before(self.selection.direction.boundary_after(entry));
             }
             match self.selection.skip_from(entry) {
-                Some(cut) => merge.skip_to(&cut).await?,
+                Some(boundary) => merge.skip_to(&boundary).await?,
                 None if weight == 1 && !take(entry) => break,
                 None => {}
             }

@@ -88,12 +88,12 @@ impl Selection {
                           with the same `reverse` and `group`";
             let last = last.ok_or_else(|| Invalid::Malformed(advice.into()))?;
             let direction = selection.direction;
-            let cut = if is_grouped {
-                selection.cut_after_group(&last)
+            let boundary = if is_grouped {
+                selection.boundary_after_group(&last)
             } else {
-                direction.cut_after(&last)
+                direction.boundary_after(&last)
             };
-            selection.range = direction.split(&selection.range, cut).1;
+            selection.range = direction.split(&selection.range, boundary).1;
         }
         Ok(selection)
     }
@@ -145,7 +145,7 @@ impl Selection {
         crate::decode::decode(group.get(self.grouped_after?..)?)
     }
 
-    pub(crate) fn cut_after_group(&self, group: &[u8]) -> Vec<u8> {
+    pub(crate) fn boundary_after_group(&self, group: &[u8]) -> Vec<u8> {
         self.direction.end_of(&starting_with(group)).to_vec()
     }
 
@@ -202,7 +202,7 @@ impl Selection {
         !self.is_filtered() || key.starts_with(self.prefix.as_bytes())
     }
 
-    /// If the row of `entry` lacks the prefix, a cut before the next entry whose row has it.
+    /// If the row of `entry` lacks the prefix, a boundary before the next entry whose row has it.
     pub(crate) fn skip_from(&self, entry: &[u8]) -> Option<Vec<u8>> {
         if !self.is_filtered() {
             return None;

@@ -34,7 +34,8 @@ class LiveCursor(WatchCursor):
         try:
             return (yield from super().connect())
         except ReadFailed:
-            self.must_restart |= self.bookmark is None
+            if self.bookmark is None:
+                self.must_restart = self._owes_reset = True
             raise
 
     def next_event(self, token_at_call: str | None) -> Event | None:
