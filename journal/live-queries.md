@@ -38,11 +38,35 @@ One task lists each tide's keys, and walks through them beside the sorted ranges
 
 ## Figures
 
-At the start commit, 5,000 idle watches took 0.87 core at 20 tides a second (`experiments/queries_speed.py idle`).
+[`queries_speed.py`](../experiments/queries_speed.py), one run of a release build on a 32-core machine at a load of 150 to 170, so even CPU times are high.
+The index has a million rows, of which a few depots have most, and nearly every weight differs. Every answer was checked.
+
+| Median of nine, ms | Python | TypeScript | Rust | The replica's CPU |
+|---|--:|--:|--:|--:|
+| A sum of 50 rows | 0.7 | 2.2 | 0.9 | 0.5 |
+| A sum of a million (HTTP 179, the shell 187). **The target of 100 is missed.** | 180 | 170 | 174 | 163 |
+| The same range, with a key prefix that 1% have | 114 | 111 | 109 | 104 |
+| 998 groups, counted | 29 | 44 | 30 | 21 |
+| The same, summed | 195 | 211 | 194 | 174 |
+| 100 rows in reverse | 2.4 | 5.8 | 3.6 | 2 to 3 |
+| A live query of 50 rows starts | 2.1 | 7.2 | 4.0 | 2 |
+| A live query of 18,402 rows starts | 1,020 | 1,472 | 1,021 | 1,150 to 1,200 |
+
+The interfaces add little. The worst gap is the large sum, and it is not closed. With the prefix almost nothing is added up, so about 100 ns an entry go on
+decoding blocks and finding each entry's key, and 60 on the numbers. Sums in the directories would remove both. The limbs beside the point are kept outside the map; what that gains was not measured.
+A live query starts at about 60 µs of CPU a row, which was not traced.
+
+| Cores of a replica, at 20 tides a second | Before (at a load of 60) | Now |
+|---|--:|--:|
+| No watch | 0.016 | 0.016 |
+| 5,000 idle watches | 0.88 | 0.056 |
+| 5,000 idle live queries | | 0.047 |
+
+What a live query adds to the lookups of a table with heavy writes was not measured.
 
 ## What the tests found
 
 - The first oracle added floats, and so took the exact sums of 64-bit integers for wrong.
 - With 21 watches that resumed after their tides were swept, some were not reset within 20 s. Each took all 32 fetches, twice, to learn that the tides were gone.
   Now a round that has rivals asks for its first tide alone.
-- Of the 11 bugs in `dashboards.bugs`, nine broke a random run within nine seeds. The two about own writes escaped 60 seeds, and have a scenario.
+- Of the 11 bugs in `dashboards.bugs`, nine broke a random run within nine seeds. The two about own writes escaped 60 seeds, and are caught by a scenario.
