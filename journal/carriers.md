@@ -1,6 +1,7 @@
 # One way to store a segment twice
 
 **Each segment is carried by the next, with one voter and with three.** A quorum's segments have no twins any more.
+[A shorter gap](write-path.md) has since won back the time that carriers added to the saves of a busy log.
 The choice rests on counts of requests and on earlier measurements. The built code [was not measured](#what-was-not-measured) against twins.
 
 ## The problem

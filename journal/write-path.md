@@ -1,13 +1,13 @@
 # From a write to its tide
 
 **Writes pay for the requests that make them show sooner.** [One budget](../crates/bucket/src/budget.rs) sets the push gap, the tide gap, a segment's racing PUTs and the gatherer's bursts of GETs.
-With 12 writers in a quorum, the p99 until a write from Sydney is in a stored tide fell from 332 ms to 261. The floor for that design is about 215.
+With 12 writers in a quorum, the p99 until a write from Sydney is in a stored tide fell from 332 ms to 261.
 
 ## The problem
 
 `experiments/visible --stages` splits a write's time. These are Sydney's writes, as p50 / p99 in ms, in a quorum on `cloud` with 12 writers and 30,000 writes a second.
 
-| Stage | Before | Now | Roofline | What sets it |
+| Stage | Before | Now | Roofline, by estimate | What sets it |
 |---|---|---|---|---|
 | Await push | 14 / 28 | The same | 13 / 25 | A gap of 25 ms |
 | To the bucket | 130 / 189 | 112 / 148 | 100 | The ocean. A PUT takes effect within about 60 ms more. |
@@ -77,8 +77,19 @@ The local store now answers an overtaken create with 409. A PUT that races then 
 | Cores of the replicas, and of the compactors | 13.0 and 1.3 | 13.9 and 1.9 |
 
 **The first version made a pool worse.** With 9 replicas and 60,000 reads a second, the p99 went from 518, 627 and 528 to 791, 766 and 795, and one run had 5,673 failed reads.
-Each replica was at 0.8 of its one core. The extra requests tipped it into a queue of 250 ms, and backpressure then stretched every gap. The guess that this backpressure would be signal enough was wrong.
+Each replica took 0.8 core, and the PUTs a second fell by up to half. So the extra requests had probably tipped it into a queue of 250 ms, at which backpressure stretches every gap. The guess that this backpressure would be signal enough was wrong.
 So a replica whose requests have waited 20 ms for the CPU now races nothing for 5 s, and its segments ask the gatherer to keep the long tide gap.
+
+The next runs had that rule, and also the same day's changes to the readers of tides and to the detection of queues (`0bd4eb4d`). So their gain is not this work's alone.
+
+| A pool with 60,000 reads a second | Visible p99 before | After | Saved p99 before, the median run | After | Dollars |
+|---|---|---|---|---|---|
+| 9 replicas | 545, 528, 537 | 428, 459, 508 | 255, 246, 375 | 245, 249, 375; Sydney 573 in one run | 0.32 to 0.37 |
+| 18 replicas | 528, 522, 557 | 449, 461, 455 | 305, 276, 373 | 244, 246, 340 | 0.39 to 0.61 |
+
+No request failed after the change, and 166 reads did in one run before it. Both pools miss the targets of 380 ms, and of 180, 180 and 310 for saves.
+The nine have no CPU to spare, so they hardly race. Each of the 18 has 1,670 writes a second, which pays for a race only in Sydney.
+These runs leave out 300 replicas, one bucket, `harsh` and `express`.
 
 ## Not built
 
