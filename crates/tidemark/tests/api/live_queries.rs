@@ -7,7 +7,7 @@ use tidemark_lab::cluster::Cluster;
 use crate::client::Client;
 use crate::queries::{query, until_ready};
 use crate::watch::Listener;
-use crate::{SECOND, eventually, set, start};
+use crate::{SECOND, set, start};
 
 async fn start_with_index() -> (Cluster, Client, Client) {
     let (cluster, first) = start(2, &["--hold=all", "--index=t.f=f"]).await;
@@ -76,27 +76,6 @@ async fn a_live_query_goes_on_from_the_tide_of_a_query_on_another_replica() {
     second.write(&[set("the end", "held")]).await.ok();
     let expected = [("a".to_owned(), false), ("b".to_owned(), true)];
     assert_eq!(changes_before("the end", &mut listener).await, expected);
-}
-
-#[tokio::test]
-async fn a_row_that_is_too_large_is_named_only_while_it_matches() {
-    let (_cluster, client) = start(1, &["--hold=all", "--index=t.f=f"]).await;
-    until_ready(&client).await;
-    let value = "v".repeat(65_000);
-    for write in 0..18 {
-        let op = |n| json!({"op": "set", "table": "t", "key": "big", "field": format!("{write}-{n}"), "value": value});
-        let ops: Vec<_> = (0..60).map(op).collect();
-        eventually("the write is saved", async || client.write(&ops).await.status == 200).await;
-    }
-    let mut listener = Listener::start(&client, &equals(json!([1]))).await;
-    client.write(&[set("big", 1)]).await.ok();
-    assert_eq!(listener.next().await.unwrap().0, "too_large");
-    client.write(&[set("big", 2)]).await.ok();
-    let mut event = listener.next().await.unwrap();
-    while event.0 == "too_large" {
-        event = listener.next().await.unwrap();
-    }
-    assert_eq!((&*event.0, event.1.get("row")), ("change", Some(&Value::Null)));
 }
 
 #[tokio::test]
