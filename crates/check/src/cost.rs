@@ -1,10 +1,12 @@
 //! Scales the requests of a trial up to the whole fleet, and prices them. No I/O.
 //!
-//! Each replica of a trial writes as much as one of the fleet. So the fleet differs in two ways: it has
+//! Each writer of a trial writes as much as one of the fleet. So the fleet differs in two ways: it has
 //! more replicas and logs, and its tides and snapshot files are larger.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
+
+use tidemark_crdt::LogId;
 
 use crate::Plan;
 use crate::layout::Region;
@@ -26,7 +28,7 @@ pub(crate) struct Route {
 /// The kinds of object that grow with the fleet in different ways.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Content {
-    Segment,
+    Segment(LogId),
     Tide,
     File,
     Other,
@@ -46,21 +48,27 @@ pub(crate) struct Counts {
 }
 
 /// The cost of `plan`, given the `usage` of a trial with this many `replicas` and this `tide_gap`.
+/// The logs of its `writers` stand for those of the fleet's, and its other logs for the rest.
 pub(crate) fn scale_up(
     plan: &Plan,
     regions: &[Region],
     usage: &Usage,
     replicas: usize,
+    writers: &[LogId],
     tide_gap: Duration,
 ) -> Cost {
     let (prices, rate) = (plan.prices, f64::from(plan.rate));
     let scale = f64::from(plan.replicas) / replicas as f64;
-    let more_per_tide = (rate - rate / scale) * tide_gap.as_secs_f64() * f64::from(plan.write_size);
+    let busy_scale = f64::from(plan.writers) / writers.len() as f64;
+    let idle_scale =
+        f64::from(plan.replicas - plan.writers) / (replicas - writers.len()).max(1) as f64;
+    let more_per_tide =
+        (rate - rate / busy_scale) * tide_gap.as_secs_f64() * f64::from(plan.write_size);
     let mut cost = Cost::default();
     for (&(Route { is_replica, from, to }, content), counts) in usage {
         let grown = |bytes: f64, objects: f64| match content {
             Content::Tide => bytes + objects * more_per_tide,
-            Content::File if !is_replica => bytes * scale,
+            Content::File if !is_replica => bytes * busy_scale,
             _ => bytes,
         };
         let up = grown(counts.bytes_up, counts.puts);
@@ -72,7 +80,12 @@ pub(crate) fn scale_up(
             + up * (prices.byte_up + crosses * regions[from].per_byte_sent)
             + down * (prices.byte_down + crosses * regions[to].per_byte_sent);
 
-        let senders = if is_replica || content == Content::Segment { scale } else { 1.0 };
+        let senders = match content {
+            Content::Segment(log) if writers.contains(&log) => busy_scale,
+            Content::Segment(_) => idle_scale,
+            _ if is_replica => scale,
+            _ => 1.0,
+        };
         let per_second = senders / plan.duration.as_secs_f64();
         cost.store_requests_per_s.put += counts.puts * per_second;
         cost.store_requests_per_s.get += counts.gets * per_second;

@@ -21,6 +21,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_bucket::format::PlaceList;
 use tidemark_bucket::prices::{Prices, per_byte_from};
 use tidemark_bucket::{Address, Env};
@@ -34,13 +35,17 @@ use self::trial::Trial;
 /// The first bucket counts as the nearest, unless another answers this much sooner.
 const NEARER_MARGIN_MS: f64 = 10.0;
 /// At a higher rate, this process would measure its own lack of CPU.
-const MAX_RATE_PER_REPLICA: u32 = 1000;
+const MAX_RATE_PER_WRITER: u32 = 4000;
+/// Above this rate it does so already, unless it tries one layout at a time, with one writer in each region.
+const BUSY_RATE_PER_WRITER: u32 = 1000;
 
 /// The fleet for which to predict.
 #[derive(Clone, Debug)]
 pub struct Plan {
     /// The replicas, which are spread evenly over the regions.
     pub replicas: u32,
+    /// How many of them take the writes. They are spread evenly too.
+    pub writers: u32,
     /// Writes a second, in all.
     pub rate: u32,
     /// The bytes that one write takes in the bucket.
@@ -82,8 +87,11 @@ pub async fn check(
         let trial = Trial::new(plan, layout, &regions, Env::system(0), connect);
         trial.run().await.with_context(|| format!("the trial with {layout} did not finish"))
     };
-    let predictions = try_join_all(Layout::possible_in(regions.len()).map(run)).await?;
-    Ok(Report { replicas: plan.replicas, writes_per_s: plan.rate, stores, predictions })
+    let at_once = if plan.has_busy_writers() { 1 } else { regions.len() };
+    let trials = stream::iter(Layout::possible_in(regions.len()).map(run));
+    let predictions = trials.buffered(at_once).try_collect().await?;
+    let Plan { replicas, writers, rate: writes_per_s, .. } = *plan;
+    Ok(Report { replicas, writers, writes_per_s, stores, predictions })
 }
 
 /// The index of the bucket that this machine is beside.
@@ -107,14 +115,20 @@ impl Plan {
         let most = PlaceList::MAX_MIRRORS + 1;
         ensure!(names.len() <= most, "there may be {most} regions at most");
         ensure!(self.replicas as usize >= names.len(), "each region needs a replica");
+        ensure!(self.writers as usize >= names.len(), "each region needs a writer");
+        ensure!(self.writers <= self.replicas, "there cannot be more writers than replicas");
         for (name, _) in &self.dollars_per_gb {
             ensure!(names.contains(&name), "there is a price for {name}, but no such region");
         }
         ensure!(
-            self.rate.div_ceil(self.replicas) <= MAX_RATE_PER_REPLICA,
-            "no more than {MAX_RATE_PER_REPLICA} writes a second can be tried for each replica"
+            self.rate.div_ceil(self.writers) <= MAX_RATE_PER_WRITER,
+            "no more than {MAX_RATE_PER_WRITER} writes a second can be tried for each replica that writes"
         );
         Ok(buckets)
+    }
+
+    fn has_busy_writers(&self) -> bool {
+        self.rate.div_ceil(self.writers) > BUSY_RATE_PER_WRITER
     }
 
     /// The region of the `nearest` store, then those of the others, and then those with no bucket.

@@ -11,6 +11,7 @@ use crate::layout::Layout;
 #[derive(Clone, Debug, Serialize)]
 pub struct Report {
     pub(crate) replicas: u32,
+    pub(crate) writers: u32,
     pub(crate) writes_per_s: u32,
     pub(crate) stores: Vec<StoreReport>,
     pub(crate) predictions: Vec<Prediction>,

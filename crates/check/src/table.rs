@@ -23,10 +23,13 @@ impl Display for Report {
         let heading = ["From here, p50 / p99 ms", "PUT", "GET", "404", "LIST", "MB/s up / down"];
         write_table(f, heading.map(String::from).into(), self.stores.iter().map(store_line))?;
 
-        let (regions, Self { replicas, writes_per_s, .. }) = (&self.predictions[0].regions, self);
+        let (regions, Self { replicas, writers, writes_per_s, .. }) =
+            (&self.predictions[0].regions, self);
+        let writers =
+            if writers < replicas { format!(", --writers {writers}") } else { String::new() };
         writeln!(
             f,
-            "\nExpect this with --replicas {replicas} and --rate {writes_per_s} writes a second, if \
+            "\nExpect this with --replicas {replicas}{writers} and --rate {writes_per_s} writes a second, if \
              the compactors run here.\n"
         )?;
         let mut heading = vec!["p50 / p99 ms".into(), "visible everywhere".into()];

@@ -32,7 +32,7 @@ pub(super) struct Link {
 impl Link {
     fn count(&self, path: Option<&Path>, add: impl FnOnce(&mut Counts)) {
         let content = match path.and_then(|it| ObjectKey::parse_stored(it.as_ref())) {
-            Some((_, ObjectKey::Segment(_))) => Content::Segment,
+            Some((_, ObjectKey::Segment(at))) => Content::Segment(at.log),
             Some((_, ObjectKey::Tide(..) | ObjectKey::TideCopy(..))) => Content::Tide,
             Some((_, ObjectKey::File(_) | ObjectKey::FileTwin(_))) => Content::File,
             _ => Content::Other,

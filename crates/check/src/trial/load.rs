@@ -34,11 +34,12 @@ struct Write {
     saved: Option<Instant>,
 }
 
-/// Writes from now on, and times the writes that are due within `timed`.
+/// Writes from now on at the first `writers` of the `replicas`, and times the writes that are due within `timed`.
 pub(super) async fn run(
     plan: &Plan,
     env: &Env,
     replicas: &[Replica],
+    writers: usize,
     timed: &Range<Instant>,
 ) -> Result<Timings> {
     let table = RowKey::prefix(TABLE, "")?;
@@ -54,7 +55,7 @@ pub(super) async fn run(
         env.spawn(writer.write_until(plan.clone(), timed.end))
     };
     let measure = async {
-        let mut writes = join_all(replicas.iter().enumerate().map(writer)).await;
+        let mut writes = join_all(replicas[..writers].iter().enumerate().map(writer)).await;
         writes.iter_mut().for_each(|writes| writes.retain(|it| timed.contains(&it.due)));
         let visible = wait_until_shown(&writes, &sightings).await?;
         Ok(summarise(replicas, &writes, visible))
@@ -150,7 +151,7 @@ struct Writer {
 impl Writer {
     /// Sends this replica's share of the writes, at the times of a Poisson process.
     async fn write_until(self, plan: Plan, end: Instant) -> Vec<Write> {
-        let mean_gap = Duration::from_secs(plan.replicas.into()) / plan.rate;
+        let mean_gap = Duration::from_secs(plan.writers.into()) / plan.rate;
         let (mut due, mut writes) = (Instant::now(), Vec::new());
         loop {
             let uniform = (self.env.random() as f64 + 1.0) / u64::MAX as f64;

@@ -64,6 +64,8 @@ impl Trial {
     pub async fn run(&self) -> Result<Prediction> {
         let Self { plan, regions, .. } = self;
         let count = (REPLICAS_PER_REGION * regions.len()).min(plan.replicas as usize);
+        let all_write = plan.writers == plan.replicas && !plan.has_busy_writers();
+        let writers = if all_write { count } else { regions.len() };
         let tide_gap = usual_tide_gap(plan.replicas as usize, plan.rate.into());
         let start = async {
             let manifest = self.create_database().await?;
@@ -82,12 +84,16 @@ impl Trial {
             sleep_until(timed.end).await;
             self.usage.lock().clone()
         };
-        let (timings, usage) = futures::join!(load::run(plan, &self.env, &replicas, &timed), usage);
+        let logs = replicas[..writers].iter().map(|it| it.key_hints().0);
+        let logs: Option<Vec<_>> = logs.collect();
+        let logs = logs.ok_or_else(|| Inconclusive("a replica lost its log".into()))?;
+        let load = load::run(plan, &self.env, &replicas, writers, &timed);
+        let (timings, usage) = futures::join!(load, usage);
         Ok(Prediction {
             layout: self.layout,
             regions: regions.iter().map(|it| it.name.clone()).collect(),
             timings: timings?,
-            cost: scale_up(plan, regions, &usage, count, tide_gap),
+            cost: scale_up(plan, regions, &usage, count, &logs, tide_gap),
         })
     }
 
@@ -143,7 +149,6 @@ impl Trial {
         };
         let disk = Bucket::local(Arc::new(InMemory::new()), self.env.clone());
         let places = self.places(manifest, true, region)?;
-        places.home().imitate_fleet_of(self.plan.replicas as usize);
         let replica = Replica::start(places, disk, config).await?;
         replica.ready().await;
         Ok(replica)
@@ -168,6 +173,10 @@ impl Trial {
             false => self.regions[from].distance + self.regions[to].distance,
         };
         let (bucket, usage) = ((self.connect)(&self.regions[to].name)?, self.usage.clone());
-        Ok(bucket.with_layer(|store| Arc::new(Link { store, round_trip, route, usage })))
+        let bucket = bucket.with_layer(|store| Arc::new(Link { store, round_trip, route, usage }));
+        if route.is_replica {
+            bucket.imitate_fleet_of(self.plan.replicas as usize);
+        }
+        Ok(bucket)
     }
 }

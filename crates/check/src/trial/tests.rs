@@ -15,6 +15,7 @@ async fn predict(layout: Layout, replicas: u32, regions: &[(&str, u64)]) -> Pred
 fn prepare(layout: Layout, replicas: u32, regions: &[(&str, u64)]) -> (Trial, Store) {
     let plan = Plan {
         replicas,
+        writers: replicas,
         rate: 40 * replicas,
         write_size: 40,
         distances: Vec::new(),
@@ -65,6 +66,22 @@ async fn a_small_trial_predicts_the_requests_of_a_larger_one() {
     for ratio in [scaled.put / whole.put, scaled.get / whole.get] {
         assert!((0.8..1.25).contains(&ratio), "{scaled:?}, and not {whole:?}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_small_trial_predicts_the_requests_of_a_larger_one_with_few_writers() {
+    let regions = ["a", "b", "c", "d", "e", "f"].map(|name| (name, 0));
+    let requests = async |regions, writers| {
+        let mut trial = prepare(Layout::OneBucket, 12, regions).0;
+        trial.plan.writers = writers;
+        trial.run().await.unwrap().cost.store_requests_per_s
+    };
+    let (scaled, whole) = (requests(&regions[..1], 6).await, requests(&regions, 6).await);
+    for ratio in [scaled.put / whole.put, scaled.get / whole.get] {
+        assert!((0.8..1.25).contains(&ratio), "{scaled:?}, and not {whole:?}");
+    }
+    let all = requests(&regions[..1], 12).await;
+    assert!(scaled.put < 0.8 * all.put, "{scaled:?} against {all:?}");
 }
 
 /// A trial in which nothing is read for this many `seconds`, and perhaps nothing is stored either.

@@ -56,6 +56,10 @@ pub struct Args {
     #[arg(default_value_t = 30, value_parser = value_parser!(u32).range(1..=10_000))]
     replicas: u32,
 
+    /// How many of the replicas take the writes [default: all]
+    #[arg(long, env = "TIDEMARK_WRITERS", value_name = "N", help_heading = "The fleet")]
+    writers: Option<u32>,
+
     /// Writes a second, in all [default: 100 for each replica]
     #[arg(long, env = "TIDEMARK_RATE", value_name = "N", help_heading = "The fleet")]
     #[arg(value_parser = value_parser!(u32).range(1..))]
@@ -122,6 +126,7 @@ impl Args {
     fn plan(&self) -> Plan {
         Plan {
             replicas: self.replicas,
+            writers: self.writers.unwrap_or(self.replicas),
             rate: self.rate.unwrap_or(100 * self.replicas),
             write_size: self.write_size,
             distances: self.distance.clone(),

@@ -61,6 +61,8 @@ async fn it_explains_bad_input() {
         ("a=s3://lab/db,a=s3://lab/other", "the region a is named twice"),
         ("ftp://lab/db", "cannot use the bucket `ftp://lab/db`"),
         ("s3://lab/db --distance london=70ms --replicas 1", "each region needs a replica"),
+        ("s3://lab/db --writers 0", "each region needs a writer"),
+        ("s3://lab/db --replicas 3 --writers 4", "more writers than replicas"),
         ("s3://lab/db --distance london=70s", "1s at most"),
         ("s3://lab/db --distance 70ms", "must begin with a region"),
         ("s3://lab/db --transfer-price tokyo=0.09", "no such region"),
