@@ -17,7 +17,7 @@ A delay can make a near bucket look far, but not a far one near. So a trial's re
 Every place is therefore a prefix of the nearest bucket. The far buckets are tested and timed, and give the distances: the median of their 404s, less that of the nearest.
 The distance between two far regions is taken as the way through the first, which is 272 ms for London and Sydney, in place of 265.
 
-The scaling has two rules. A replica's requests, and the gatherer's for segments, grow with the replicas. Each tide grows by the writes that the trial did not make.
+The scaling has two rules. A replica's requests, and the gatherer's for segments, grow with the replicas. Each tide grows by the writes that the trial did not make. With `--writers`, the requests for a log grow with the writers or with the other replicas, whichever it belongs to. Only a test on virtual time has checked that.
 The tide gap is the one that the whole fleet would have.
 
 ## Against the benchmark
