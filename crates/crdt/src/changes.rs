@@ -61,6 +61,10 @@ impl Row {
         }
         changes
     }
+
+    fn shown(&self, field: &Text) -> Option<(Json, Option<Rank>)> {
+        Some((self.register(field)?.clone(), self.rank(field)))
+    }
 }
 
 impl RowChanges {
@@ -77,10 +81,9 @@ impl RowChanges {
             (field, Some((value, rank)))
         });
         for (field, asked) in set.chain(unset) {
-            let shown = |row: &Row| Some((row.register(&field)?.clone(), row.rank(&field)));
-            let now = shown(after);
+            let now = after.shown(&field);
             // A write that loses still replaces what it has seen, which may uncover another value.
-            if now == asked || now != shown(before) {
+            if now == asked || now != before.shown(&field) {
                 made.note_register(&field, now.clone());
             }
             if now != asked {
@@ -113,6 +116,18 @@ impl RowChanges {
             }
         }
         (made, lost)
+    }
+
+    /// Adds each further register of `asked` that differs between the rows `before` and `after`. A write
+    /// that asks for nothing new can still replace a higher rank, and so uncover another value.
+    pub fn note_uncovered(&mut self, asked: &Self, before: &Row, after: &Row) {
+        let before = if self.deleted { &Row::default() } else { before };
+        for field in asked.set.keys().chain(&asked.unset) {
+            let is_noted = self.set.contains_key(field) || self.unset.contains(field);
+            if !is_noted && after.shown(field) != before.shown(field) {
+                self.note_register(field, after.shown(field));
+            }
+        }
     }
 
     /// Whether nothing is changed.

@@ -53,10 +53,16 @@ impl Ahead {
     ) -> Result<Vec<(RowKey, (RowChanges, RowChanges))>> {
         let mut rest = Vec::new();
         for (key, (part, sum)) in std::mem::take(&mut self.rows) {
-            let asked = sum.clone().into_changes().without(&part.clone().into_changes());
-            if !asked.is_empty() {
-                let beneath = recent.beneath(&key, &[&part, &sum], self.after).await?;
-                rest.push((key, asked.split(&joined(&beneath, &part), &joined(&beneath, &sum))));
+            if sum == part {
+                continue;
+            }
+            let beneath = recent.beneath(&key, &[&part, &sum], self.after).await?;
+            let (before, after) = (joined(&beneath, &part), joined(&beneath, &sum));
+            let all = sum.into_changes();
+            let (mut made, lost) = all.clone().without(&part.into_changes()).split(&before, &after);
+            made.note_uncovered(&all, &before, &after);
+            if !(made.is_empty() && lost.is_empty()) {
+                rest.push((key, (made, lost)));
             }
         }
         Ok(rest)
