@@ -1696,3 +1696,12 @@ Two reproductions outside the repository still name the twins of segments. Both 
 
 - `sweeper_deletes_the_last_copy` still reaches its case: the segment returns with its region, and stays. The scenarios of `last_copies` cover that.
 - `slow_check_passes_after_the_refill` no longer does, since a place is replaced and not refilled. It takes the next list's marks for the refill. `fixed/old_check_vouches_for_an_emptied_place.py` and the planted bugs `emptied_place_counts` and `lease_confirms` cover the check, and `models/replacement.py` the replacement. No test on real processes holds a check until the replacement has ended.
+
+## Three late takeovers
+
+This has had no second reader yet.
+
+| Test | Why | Strictness |
+|---|---|---|
+| `…while_two_places_keep_losing_their_votes` | The cause is fixed. | Its seed is back among its siblings, which must all pass. |
+| `…after_a_handover_meets_a_replacement` and `every_gatherer_that_dies_after_a_slow_download…` | They no longer fail since the timing has changed. **Neither cause is fixed.** The first showed in none of 24 seeds, and the second in none of 48. | Their seeds are back among their siblings, and must pass. The known issues stay, and have no test that shows them. |

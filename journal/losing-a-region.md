@@ -67,7 +67,18 @@ Each returning replica sent up to 9,254 GETs on 1,087 new connections, and the f
 | Nobody folded for 24 s, so the backlog had the whole outage and up to 10 s more. The region's own bucket lacks those tides. | A compactor that has replaced the epoch's holder as the gatherer claims the epoch at once, if the holder's place is silent. |
 | A tide of a backlog cost four requests to two places. It then had no proof for a moment, and the search for one sent six more. | After 24 tides in a row that it did not wait for, a reader sends one GET for each, and lets the later tides prove it. This has no new timer: it is what an overdue probe already did. |
 
-With 24 replicas on a busy machine, one run each, both changes together took a returning replica from 6,864 GETs on 1,108 connections to 3,073 on 548. Both builds were ready in 3.1 s there, with a p99 afterwards of 1.07 and 0.90 s.
+Three runs each of [`on_processes.py`](../experiments/region/on_processes.py): 60 replicas, 6,000 writes a second, 32 quiet cores. The claim was not measured alone.
+
+| | Neither, `17d3f248` | One GET for a tide | That and the early claim |
+|---|---|---|---|
+| GETs of the busiest returning replica | 5,896 to 6,288 | 3,538 to 4,216 | 3,588 to 3,772 |
+| Its connections | 1,047 to 1,099 | 494 to 652 | 481 to 542 |
+| The tides that it has read | 1,114 to 1,153 | 616 to 651 | 486 to 529 |
+| The region is ready after, s | 3.3 to 3.6 | 3.0 to 3.9 | 3.1 to 3.9 |
+| The visible p99 afterwards, s | 1.07 to 1.30 | 0.97 to 1.29 | 0.97 to 1.19 |
+| The slowest write during the loss, s | 3.9 to 4.0 | 3.6 to 4.6 | 3.8 to 3.9 |
+
+So the return costs 40% fewer requests and half the connections, and **no gain in time is shown**. This fleet has cores to spare, and its return was not slow before. The two slow fleets above have not been run again.
 Why the earlier changes made the return worse was not isolated. One guess is that new logs used to slow the whole fleet's tides, which left more CPU for those who catch up.
 
 Two wrong leads: on a machine without spare cores, the load's own thread fell 1.8 s behind at the return, which looks like slow saves in every region. And the sheer number of calls that clients have kept waiting seemed to be the cause, but those end with the catch-up.
@@ -114,7 +125,8 @@ Three runs of the suite miss a deadline, and lose nothing:
 
 With one bucket, two of 48 seeds of `every_gatherer_that_dies_after_a_slow_download…` take over in more than 2 s. In seed 0 the standby begins 1.4 s after the death, and its seal's first PUT lands 0.4 s later. Why each takes so long was not found.
 
-While two places keep losing a vote, no term is chosen, since a vote that lacks the promise accepts nothing. It could accept if its twin has that promise. That needs a model, and was not built.
+While two places kept losing a vote, no term was chosen, since a vote that lacks the promise accepted nothing. That failed 2 of 18 seeds. A blank vote now follows a twin that has accepted (Q9).
+The first draft let it do so even if it had meanwhile promised a higher ballot. [The model](../testing/models/quorum/twins.py) refuted that, and keeps it as the switch `any_vote_follows_its_twin`.
 
 ## With one voter
 

@@ -34,6 +34,7 @@ TABLE = [
     ),
     *((it, "loses", "design", "saved_without_twin sealed_without_twin") for it in TWIN_MODELS),
     ("twin slot", "loses", "", "three_objects_prove"),
+    ("twin votes", "loses", "", "any_vote_follows_its_twin"),
     *((it, faults, "design", "") for it in LEASE_MODELS for faults in ("emptied", "emptied loses")),
     ("lease", "emptied", "", "no_check refill timed_from_answer no_fence unconfirmed"),
     ("lease", "emptied", "", "wait_one_lease timer_only no_dates"),

@@ -66,7 +66,7 @@ def check_slot(switch: str, faults: Faults) -> Outcome:
 
 
 class Swaps(NamedTuple):
-    """Ballot 1 has all its promises. Ballot 2 must find its value if that is ever chosen."""
+    """Ballot 1 has its promises. Ballot 2 must find its value if that is ever chosen."""
 
     promised: tuple[int, ...] = (1,) * 6
     has_accepted: tuple[bool, ...] = (False,) * 6
@@ -83,7 +83,10 @@ def check_votes(switch: str, faults: Faults) -> Outcome:
 
     def steps(swaps: Swaps) -> Steps[Swaps]:
         for n in OBJECTS:
-            if swaps.promised[n] == 1:
+            if swaps == Swaps():
+                yield f"{name(n)} has missed 1", Swaps(replaced(swaps.promised, n, 0))
+            may_follow = swaps.promised[n] == 0 or switch == "any_vote_follows_its_twin"
+            if swaps.promised[n] == 1 or (may_follow and n ^ 1 in swaps.accepts):
                 accepted = replaced(swaps.has_accepted, n, True)
                 yield (
                     f"{name(n)} accepts 1",

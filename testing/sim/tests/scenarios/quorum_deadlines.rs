@@ -117,21 +117,12 @@ fn return_while_every_place_loses_objects(region: Region, is_paused: bool, seeds
     check_each(seeds, |seed| simulate(seed, cloud(), Level::INFO, scenario));
 }
 
+/// In some runs a lost mark causes a move, and two places then lose a vote between each promise and its
+/// acceptance.
 #[test]
 fn a_replica_returns_in_time_while_every_place_loses_objects() {
-    for seeds in [0..2, 3..6] {
-        return_while_every_place_loses_objects(London, false, seeds.clone());
-        return_while_every_place_loses_objects(Sydney, true, seeds);
-    }
-}
-
-/// Still open. A lost mark causes a move, and two places then lose a vote between each promise and its
-/// acceptance. So no term is chosen.
-#[test]
-#[should_panic(expected = "it takes writes")]
-fn a_replica_returns_in_time_while_two_places_keep_losing_their_votes() {
-    return_while_every_place_loses_objects(London, false, 2..3);
-    return_while_every_place_loses_objects(Sydney, true, 2..3);
+    return_while_every_place_loses_objects(London, false, 0..6);
+    return_while_every_place_loses_objects(Sydney, true, 0..6);
 }
 
 /// Each read adds a segment, so a far place nearly always has one that the gatherer has yet to read.

@@ -192,21 +192,12 @@ fn a_quorum_keeps_its_history() {
 fn a_quorum_survives_many_takeovers_while_a_place_forgets_or_is_missed() {
     let total = Mutex::new(Tally::default());
     check_each(0..20, |seed| {
-        let mut report = Kind::QuorumTakeovers.run(seed, Level::INFO);
+        let report = Kind::QuorumTakeovers.run(seed, Level::INFO);
         *total.lock() += report.tally;
-        // The next test has this.
-        report.violation.take_if(|it| seed == 1 && it.detail.ends_with("fails: Some(Timeout)"));
         report
     });
     let total @ Tally { saved, terms, .. } = total.into_inner();
     assert!(saved > 500 && terms > 50, "{total:?}");
-}
-
-/// Still open. An emptied place is replaced during a handover, and nobody gathers for 8 s.
-#[test]
-#[should_panic(expected = "fails: Some(Timeout)")]
-fn strong_reads_resume_in_time_after_a_handover_meets_a_replacement() {
-    check_each(1..2, |seed| Kind::QuorumTakeovers.run(seed, Level::INFO));
 }
 
 #[test]

@@ -188,6 +188,17 @@ async fn a_paused_swap_is_not_accepted_by_a_place_that_has_forgotten_a_higher_pr
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_vote_that_is_lost_after_its_promise_follows_its_twin() {
+    let database = Database::new().await;
+    let quorum = database.connect("").await;
+    let promised = promise(&quorum).await;
+    for place in quorum.places() {
+        place.bucket().delete(&[VOTE]).await.unwrap();
+    }
+    assert!(quorum.choose(promised, renamed).await.unwrap().is_some());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_process_halts_if_the_votes_of_all_places_have_gone_back() {
     let database = Database::new().await;
     let quorum = database.connect("").await;

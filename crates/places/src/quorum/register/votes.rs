@@ -101,7 +101,15 @@ impl Held {
         if held.vote.is_none() {
             return Ok(held);
         }
-        held.update(bucket, key, |it| request.apply_to(it), is_wanted).await
+        let held = held.update(bucket, key, |it| request.apply_to(it), &is_wanted).await?;
+        let mut votes = held.objects.iter().map(|it| &it.vote);
+        let accepted =
+            votes.find(|it| matches!(request, Request::Accept(..)) && request.is_granted_by(it));
+        let Some(accepted) = accepted.cloned() else { return Ok(held) };
+        // An object that has been lost since its promise follows its twin. If it had a higher promise too,
+        // that proposer finds the acceptance in the twin.
+        let follow = |old: &Vote| (*old == Vote::default()).then(|| accepted.clone());
+        held.update(bucket, key, follow, is_wanted).await
     }
 
     /// Tries `request` once, on one object. So of all who have read the same vote, one succeeds.
