@@ -79,6 +79,7 @@ Three runs each of [`on_processes.py`](../experiments/region/on_processes.py): 6
 | The slowest write during the loss, s | 3.9 to 4.0 | 3.6 to 4.6 | 3.8 to 3.9 |
 
 So the return costs 40% fewer requests and half the connections, and **no gain in time is shown**. This fleet has cores to spare, and its return was not slow before. The two slow fleets above have not been run again.
+A scenario that asked for fewer than four requests for each missed tide failed, with 4.0 to 6.5. So much of the waste is left, and was not traced. That scenario was not kept, and the rule for backlogs has no test of its own.
 Why the earlier changes made the return worse was not isolated. One guess is that new logs used to slow the whole fleet's tides, which left more CPU for those who catch up.
 
 Two wrong leads: on a machine without spare cores, the load's own thread fell 1.8 s behind at the return, which looks like slow saves in every region. And the sheer number of calls that clients have kept waiting seemed to be the cause, but those end with the catch-up.

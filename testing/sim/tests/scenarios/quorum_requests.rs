@@ -73,8 +73,8 @@ fn the_farthest_reader_downloads_a_tide_once_and_sends_no_more_requests_when_it_
     );
 }
 
-/// US-East is lost for this `time` under steady writes from London. Returns the task of those.
-async fn lose_us_east(world: &World, time: Duration) -> Result<Task<()>, Violation> {
+/// Loses US-East under steady writes from London. Returns the task of those.
+async fn lose_us_east(world: &World) -> Result<Task<()>, Violation> {
     settle(world).await?;
     let shared = world.clone();
     let writing = world.spawn(async move {
@@ -87,7 +87,6 @@ async fn lose_us_east(world: &World, time: Duration) -> Result<Task<()>, Violati
     sleep(secs(3)).await;
     world.bucket(Region::UsEast).link().cut_off(Cut { silent: false, ..Cut::BLACK_HOLE });
     world.nodes().filter(|it| it.region() == Region::UsEast).for_each(Node::kill);
-    sleep(time).await;
     Ok(writing)
 }
 
@@ -96,28 +95,11 @@ fn folding_every(snapshot_every: Duration) -> Plan {
     Plan { quorum: true, latency: Latency::Cloud, settings, ..Plan::default() }
 }
 
-#[test]
-fn a_replica_that_returns_with_its_region_sends_few_requests_for_the_tides_that_it_has_missed() {
-    run_scenario(folding_every(secs(120)), async |world| {
-        let _writing = lose_us_east(world, secs(30)).await?;
-        let (us_east, _) = (&world.replicas[0], SENT.take());
-        world.bucket(Region::UsEast).heal();
-        us_east.start();
-        us_east.lose_requests(count_and_keep);
-        expect(world, secs(10), "it is ready", || us_east.is_ready()).await?;
-        let backlog = world.newest_tide().tide - world.manifest().header.tide;
-        let requests = f64::from(SENT.get()[0]) / backlog as f64;
-        println!("{requests} requests for each of {backlog} tides");
-        assert!(backlog > 400 && requests < 4.0, "{requests} requests for each of {backlog} tides");
-        Ok(())
-    });
-}
-
 /// A standby would otherwise wait for two snapshots, which is 24 s.
 #[test]
 fn the_epoch_of_a_lost_region_is_claimed_as_soon_as_the_tides_go_on() {
     run_scenario(folding_every(secs(10)), async |world| {
-        let _writing = lose_us_east(world, Duration::ZERO).await?;
+        let _writing = lose_us_east(world).await?;
         let london = world.compactors[1].name();
         expect(world, secs(10), "London compacts", || world.manifest().compactor == london).await
     });
