@@ -67,11 +67,24 @@ A third hedge replaced the first, which may have won. The others then met a conf
 After a conflict, a large tide that was sent twice is compared by its size and its envelope. Doing that for small tides too saves nothing, and uses a colder connection.
 An upload to a far place is no longer begun again while slow start explains its delay.
 
-## What is left
+## A quorum on a slow link
 
-**A quorum whose gatherer has a link of 16 MB a second still misses P5 in two of six seeds.** That link carries under 3 MB of tides a second, since each is sent six times.
-Shares of 2 MiB did not help, and nor did stopping the growth of a full window. So the backlog's size is not the cause. The guess is that tides of under 1 MiB are hedged by time, and the hedges fill the link.
-The things to try are a higher floor for a tide's size, and hedging tides by their progress from 128 KiB on.
+A quorum whose gatherer has a link of 16 MB a second missed P5 in two of six seeds. That link carries under 3 MB of tides a second, since each is sent six times. A trace showed two causes.
+
+- **Hedges filled the link.** Its tides had 0.6 to 1 MB, so they were hedged by time, and under a third of the link carried first attempts. Now an upload of over 256 KiB is hedged only by its progress while the last such upload was slow.
+- **The window did not see the tides' own delay.** It counted a tide from when that was due, and on a full link tides come 2 to 3 s later. So the backlog never looked old, and while a snapshot took the link, the window grew as in a takeover and let in 10 to 16 MB. Now a large tide counts from its arrival, unless its term is still catching up.
+
+| Change | Seconds from the flood's end until all replicas show it |
+|---|---|
+| None | 10.2 in the seed that was traced |
+| No hedge by time after a slow upload | 3.2 to 7.1, in 4 runs |
+| Never any hedge by time above 256 KiB | 1.7 to 4.7, in 4 runs. Not taken, since a fast link would lose its hedges. |
+| The first, and none for uploads that are already in flight | 2.7 to 8.7, in 28 runs |
+| That, with shares of 2 MiB and a window that grows a second later | 2.4 to 4.7, in 4 runs. Not taken, since it slows every heavy load's start. |
+
+The scenario also [differed between runs of one seed](bugs/shared_downloads_were_not_replayable.md).
+
+## What is left
 
 Each log with room takes one write of any size. So 300 replicas that each take 4 MiB at once make a backlog of about 20 s.
 `huge_backlog_is_gathered_too_slowly` and `slow_reads_delay_writes` are bound by round trips, and not by bytes. Nothing here addresses them.

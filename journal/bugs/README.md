@@ -426,6 +426,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [session_goes_back_at_rebuilt_tide](session_goes_back_at_rebuilt_tide.md) | A session could go backward at a tide that `repair` had rebuilt |
 | [set_is_split_at_two_kinds_of_separator](set_is_split_at_two_kinds_of_separator.md) | A set was split at two kinds of separator |
 | [shared_download_hangs_a_reader](shared_download_hangs_a_reader.md) | A shared download hung the reader of a log |
+| [shared_downloads_were_not_replayable](shared_downloads_were_not_replayable.md) | A seed did not fix a simulation with shared downloads |
 | [shell_names_wrong_home](shell_names_wrong_home.md) | Behind a load balancer, most writes of the shell waited 3 s |
 | [shell_saves_json_as_string](shell_saves_json_as_string.md) | `tidemark set` saved one kind of JSON object as a string |
 | [shell_says_refused_for_a_saved_write](shell_says_refused_for_a_saved_write.md) | `tidemark incr` said "refused" for a saved write |

@@ -104,3 +104,33 @@ impl Downloads {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use futures::StreamExt;
+    use futures::stream::FuturesUnordered;
+    use tokio::time::sleep;
+
+    use super::*;
+    use crate::client::Revision;
+
+    #[tokio::test(start_paused = true)]
+    async fn the_waiters_for_a_download_get_its_body_in_the_order_in_which_they_came() {
+        let (downloads, path) = (&Downloads::default(), &Path::from("tide"));
+        let object = ObjectMeta {
+            location: path.clone(),
+            last_modified: Default::default(),
+            size: MIN_SHARED_SIZE,
+            e_tag: Some("1".into()),
+            version: None,
+        };
+        let download = Box::pin(async {
+            sleep(SIGN_INTERVAL * 9 / 2).await;
+            Ok(Fetched::Found(Versioned { value: "rows".into(), revision: Revision::NONE }))
+        });
+        let wait = |number| async move { downloads.wait_for_shared(path).await.map(|_| number) };
+        let waiters = FuturesUnordered::from_iter((0..16).map(wait)).collect::<Vec<_>>();
+        let (_, order) = futures::join!(downloads.receive_shared(object, download), waiters);
+        assert_eq!(order, Vec::from_iter((0..16).map(Some)));
+    }
+}
