@@ -82,9 +82,12 @@ A quorum whose gatherer has a link of 16 MB a second missed P5 in two of six see
 | The first, and none for uploads that are already in flight | 2.7 to 8.7, in 28 runs |
 | That, with shares of 2 MiB and a window that grows a second later | 2.4 to 4.7, in 4 runs. Not taken, since it slows every heavy load's start. |
 
+With both fixes, 11 of 12 seeds pass the scenario. Their margins were not measured.
 The scenario also [differed between runs of one seed](bugs/shared_downloads_were_not_replayable.md).
 
 ## What is left
+
+**In the twelfth seed, a replica's memory for its writes filled before its window did.** It refused 638 large writes with `Overloaded`, where the scenario demands `Backlog`, and the run ended before its check of convergence. That was not traced.
 
 Each log with room takes one write of any size. So 300 replicas that each take 4 MiB at once make a backlog of about 20 s.
 `huge_backlog_is_gathered_too_slowly` and `slow_reads_delay_writes` are bound by round trips, and not by bytes. Nothing here addresses them.

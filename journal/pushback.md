@@ -39,3 +39,7 @@ Memory stayed under 310 MiB. In the third second after the flood, the p99 of rea
 That change ran only once, in a debug build on a starved machine. Reads were then about a third of what was served. There the clients' backlog took over 6 s to drain.
 
 HTTP/1.1 was not measured under a flood. The flood of new connections in [`whole_flood_closes_sent_requests`](bugs/whole_flood_closes_sent_requests.md) is untouched, since those have shown no token.
+
+## Fewer reads in the queue
+
+A queue of 250 ms holds about 10,000 cached reads, whose state does not fit the processor's caches. The capacity is measured with 600. [A patch](../experiments/few-waiting-reads.patch) lets only 1,024 wait while the replica sheds load.

@@ -36,10 +36,6 @@ impl FairQueue {
         self.waiters.is_empty()
     }
 
-    pub fn len(&self) -> usize {
-        self.waiters.len()
-    }
-
     /// The receiver fails if the waiter is refused.
     pub fn push(&mut self, from: Requester, clock: Duration) -> oneshot::Receiver<()> {
         let (ticket, turn) = self.add_waiter(clock);

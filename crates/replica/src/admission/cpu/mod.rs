@@ -89,8 +89,7 @@ impl Replica {
 
     /// Whether requests are waiting for the CPU, and not only for the next round.
     pub fn is_short_of_cpu(&self) -> bool {
-        let queues = self.shared.cpu.queues.lock();
-        queues.delay() >= MIN_SHORTAGE_DELAY || queues.is_shedding(Instant::now())
+        self.shared.cpu.delay() >= MIN_SHORTAGE_DELAY
     }
 
     /// The kind of request that a read of `keys` would be now.

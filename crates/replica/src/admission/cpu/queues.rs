@@ -27,9 +27,6 @@ const TARGET_DELAY: Duration = Duration::from_millis(250);
 /// Load shedding begins at this delay, by [`RequestKind`]. A shorter wait is taken for a burst.
 /// A write gets less time, since its wait adds to the time until other replicas show it.
 const MAX_DELAYS_MS: [u64; KINDS] = [750, 1500, 1500, 1500];
-/// While shedding, at most this many cached reads wait for each thread. With more, their state leaves
-/// the processor's caches, which makes each of them slower.
-const MAX_WAITING_READS: usize = 1024;
 /// Backpressure and shedding go on for this long after their last cause. So at least one segment
 /// carries the signal, and a lasting overload is not taken for a series of bursts.
 const PRESSURE_LIFETIME: Duration = Duration::from_secs(1);
@@ -138,11 +135,7 @@ impl Queues {
     }
 
     pub fn is_under_pressure(&self, now: Instant) -> bool {
-        self.pressure_until.is_some_and(|until| now < until) || self.is_shedding(now)
-    }
-
-    pub fn is_shedding(&self, now: Instant) -> bool {
-        self.sheds_until > Some(now)
+        self.pressure_until.is_some_and(|until| now < until)
     }
 
     pub fn is_busy(&self, now: Instant) -> bool {
@@ -196,11 +189,6 @@ impl Queues {
                 queue.refuse_oldest();
                 self.sheds_until = Some(now + PRESSURE_LIFETIME);
             }
-        }
-        let reads = &mut self.requests[RequestKind::Read as usize];
-        while self.sheds_until > Some(now) && reads.len() > self.threads * MAX_WAITING_READS {
-            reads.refuse_oldest();
-            self.sheds_until = Some(now + PRESSURE_LIFETIME);
         }
     }
 }

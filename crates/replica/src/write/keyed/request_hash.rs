@@ -19,9 +19,6 @@ use tidemark_crdt::{
 use tidemark_index::encode_number;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-/// Room for an encoded operation, so that its buffer rarely grows.
-const USUAL_PART_SIZE: usize = 128;
-
 /// The checksums that a receipt of one write may have.
 #[derive(Clone, Copy)]
 pub(super) enum Checksums {
@@ -123,8 +120,7 @@ fn request_hash(batch: &Batch, hash_decimal: &mut impl FnMut(&str) -> u64) -> u6
 }
 
 fn extend(hash: u64, part: &impl Serialize) -> u64 {
-    let bytes = postcard::to_extend(part, Vec::with_capacity(USUAL_PART_SIZE));
-    xxh3_64_with_seed(&bytes.expect("a vector takes any bytes"), hash)
+    xxh3_64_with_seed(&postcard::to_stdvec(part).expect("a vector takes any bytes"), hash)
 }
 
 /// An array or an object whose end has not been reached, with the hash of its contents so far.
