@@ -327,7 +327,11 @@ impl QuorumTides {
         {
             return Ok(Some(tide));
         }
-        let answers = self.ask_pair(tide, pair, counts, timed).await?;
+        let answers = self.ask_pair(tide, pair, counts, timed).await;
+        if answers.is_err() {
+            Box::pin(self.quorum.look_for_later_list()).await;
+        }
+        let answers = answers?;
         let at_near = answers.get(near.index()).map(|it| it.held);
         let first_held = self.sightings.lock().of(tide).first_held;
         let Some(first_held) = first_held else {

@@ -127,7 +127,8 @@ fn check_each(numbers: Range<u64>, run: impl Fn(u64) -> Report + Sync) {
     });
     if let Some((number, report)) = failure.into_inner() {
         let lines: Vec<_> = report.trace.lines().collect();
-        let ending = lines[lines.len().saturating_sub(TRACE_SHOWN)..].join("\n");
+        let shown = if std::env::var("SCENARIO_TRACE").is_ok() { usize::MAX } else { TRACE_SHOWN };
+        let ending = lines[lines.len().saturating_sub(shown)..].join("\n");
         panic!("{ending}\n\nin run {number}, {report}");
     }
 }

@@ -106,6 +106,15 @@ impl Quorum {
         }
     }
 
+    /// Reads the manifests if no majority of these places is sound. Their marks may have been swept
+    /// after a move that this process has missed, and then no 404 leads it to the manifest.
+    pub async fn look_for_later_list(&self) {
+        let sound = self.places().iter().filter(|it| !it.is_unsound());
+        if sound.count() < self.majority() {
+            self.read_manifests(|it| it.places.version > self.version).await.ok();
+        }
+    }
+
     /// The newest manifest that any place of rule Q2 has published, in the list that it names. For
     /// one that `suffices`, the first two answers are enough.
     pub async fn read_manifests(
