@@ -10,7 +10,7 @@ It used real processes on a busy machine, and a debug build of 21b8b1db. The fix
 | An `upgrade` failed after it had stored the marks, and the old program went on. A place was rolled back by 12 s, and the next `upgrade` let it count. With another place down, **a saved write was lost.** | 2 of 2. Not without the first `upgrade`. | [Fixed](format-5.md). The same run now keeps the write. |
 | `upgrade` failed while any one place was down or empty, and called a healthy one emptied. | 7 of 7. Not with all three places. | [Fixed](format-5.md) |
 | A place that stays was rolled back during an interrupted move. Neither `places set` nor `repair` could end the move, so no place was spare again. | 3 of 3. Not in format 4, or without the rollback. | [Fixed](../testing/known-bugs/fixed/rolled_back_place_stops_a_move.py). The first `places set` still fails, but ends the move. |
-| A replica was paused while its emptied place was replaced, and that bucket was then restored from a backup. It stays `stale` and refuses writes. It seems never to read the new list, since all its probes of the old one fail. | 3 of 3. Not without the restore. | [Open](../testing/known-bugs/quorum/returning_replica_stays_in_the_old_list.py) |
+| A replica was paused while its emptied place was replaced, and that bucket was then restored from a backup. It stays `stale` and refuses writes. It seems never to read the new list, since all its probes of the old one fail. | 3 of 3. Not without the restore. | [Open](../testing/known-bugs/fixed/returning_replica_stays_in_the_old_list.py) |
 | A place that was empty at the upgrade is not replaced until `places set` is run. | 1 of 1 | That is rule Q29b. The runbook now says so. |
 | A second place was lost during a replacement. `repair --accept-loss` restored a majority, but then failed with "the database is moving", and did not say what it had done. | 6 of 6 | Left. The database went on after a restart. |
 

@@ -163,7 +163,7 @@ Promotion keeps its own steps, and closes the votes. It is not a move. The scrub
 
 ### Tried, and left out
 
-A replica that missed a replacement [stays in the old list](../testing/known-bugs/quorum/returning_replica_stays_in_the_old_list.py) if its own bucket is rolled back. The guess was that it reads only that bucket's manifest.
+A replica that missed a replacement [stays in the old list](../testing/known-bugs/fixed/returning_replica_stays_in_the_old_list.py) if its own bucket is rolled back. The guess was that it reads only that bucket's manifest.
 But asking every place while one is unsound did not make the script pass, and the same steps in the simulator pass without any change. The cause is still open.
 
 ### What stands before the switch

@@ -384,6 +384,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [resumed_watch_on_long_keys_passes_memory](resumed_watch_on_long_keys_passes_memory.md) | Resumed watches of long keys took a replica far past its memory |
 | [resync_raises_a_waiting_write](resync_raises_a_waiting_write.md) | A write that waited through a resync beat later writes |
 | [resync_refuses_waiting_write](resync_refuses_waiting_write.md) | After a lost tide, a healthy replica refused a write that was waiting |
+| [returning_replica_stays_in_the_old_list](returning_replica_stays_in_the_old_list.md) | A replica that had missed a replacement never took writes again |
 | [returning_replica_takes_old_tides_for_new](returning_replica_takes_old_tides_for_new.md) | A returning replica took old tides for new |
 | [revert_brings_back_row_erased_meanwhile](revert_brings_back_row_erased_meanwhile.md) | A revert brought back a row that was erased while it ran |
 | [revert_leaves_a_new_counter_at_zero](revert_leaves_a_new_counter_at_zero.md) | `revert` set a counter that did not exist to 0 |

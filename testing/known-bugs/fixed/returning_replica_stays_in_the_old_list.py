@@ -1,8 +1,8 @@
-"""A replica that missed a replacement never catches up, if its own bucket is then rolled back.
+"""A replica that missed a replacement catches up, although its own bucket is then rolled back.
 
 Sydney is emptied and replaced while its replica is paused. Someone then restores the bucket from a
 backup. The others' old marks are swept by then, so their 404s fail (rule Q29a). The replica
-does not learn of the new list. It must be restarted. CONTROL=1 restores nothing."""
+must still learn of the new list. CONTROL=1 restores nothing."""
 
 import time
 
