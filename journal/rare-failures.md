@@ -361,3 +361,9 @@ To run 10,000 of each kind would take about 47 hours of one core, and was not do
 | 3 | A false alarm: `promotion` 5109000345 and 5109001791, `moves` 5109000244 | In the first, two downloads in a row were garbled. |
 | 3 | A write was late to spread while a mirror failed, as in `mirrors` 5109000682 | Not traced |
 | 2 | A row expired late: `clocks` 5109000095 and 5109001301 | Not traced |
+
+## Seed 47 of `quorum`, after the work on speed
+
+US-East is destroyed, London is rolled back, and both compactors die, as does a replica that holds the promise. No write is lost, but no replica is ready 10 s later. **Open.**
+The next replica waits for the silence and for the dead rival, and gathers after 8.6 s. It then reads two dead logs whose segments only Sydney has.
+To read the votes sooner in a term that has no tide gained 1.1 s. That was not enough, since one log was still 20 segments behind, so it was taken out again.
