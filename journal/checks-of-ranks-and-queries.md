@@ -4,11 +4,12 @@ An independent test tried `23a3b234` on real processes, for about twenty minutes
 
 ## What it found
 
-**`changes --from NAME` can leave out a write that uncovers a hidden rank** ([test](../testing/known-bugs/tools/changes_misses_an_uncovered_rank.py)). Rank 9 hides a late rank 5, which a snapshot has ahead of the tides.
+**`changes --from NAME` can leave out a write that uncovers a hidden rank** ([test](../testing/known-bugs/fixed/changes_misses_an_uncovered_rank.py)). Rank 9 hides a late rank 5, which a snapshot has ahead of the tides.
 Before gathering goes on, a plain `set` replaces rank 9. The command takes what the snapshot's writes asked for off what all writes asked for. Both winners are the rank 5, so it never compares the rows.
 It showed in 8 of 8 runs, and in 4 of 5 if the rank was lowered instead. It did not show without the late update, with a gatherer, or in 3 runs in which every process was killed.
+It is fixed: the command now compares every register that a later write has touched.
 
-With the default `history` of 0, `changes` fails at the first ranked write, even one that is 3 s old. It lists other rows of the same tides. The manual allows that, but also says that the command reaches back as far as `keep`.
+With the default `history` of 0, `changes` fails at the first ranked write, even one that is 3 s old. It lists other rows of the same tides. The manual allows that, and now says so. The changelog tells users to set `history`.
 
 ## What held
 
