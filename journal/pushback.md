@@ -43,3 +43,16 @@ HTTP/1.1 was not measured under a flood. The flood of new connections in [`whole
 ## Fewer reads in the queue
 
 A queue of 250 ms holds about 10,000 cached reads, whose state does not fit the processor's caches. The capacity is measured with 600. [A patch](../experiments/few-waiting-reads.patch) lets only 1,024 wait while the replica sheds load.
+
+These are thousands of cached reads served a second, with 300,000 offered on nine connections, in three runs on an idle machine of 32 cores. The variants ran side by side, and no answer was wrong.
+
+| Build | 600 in flight: the capacity | In the flood | Refused in it |
+|---|---|---|---|
+| Before [two small changes](replica-cpu.md#smaller-futures-and-more-threads) | 47, 50, 39 | 32, 29, 30 | 6.6 to 12.7 |
+| With those | 39, 41, 45 | 30, 35, 36 | 4.4 to 12.9 |
+| **And 1,024 waiting** | 40, 43, 44 | **39, 51, 39** | 1.5 to 1.9 |
+| And 256 waiting | 39, 41, 43 | 48, 43, 47 | 3.4 to 3.9 |
+
+So the patch meets the target of 90% against its own capacity in two runs, and has 89% in the third. Against the first row's median it has 82 to 108%. Why that row's capacity was higher in two runs was not traced.
+It has a cost: a polite reader beside the flood had one of 600 reads fail, in five of the six runs, and none without the patch.
+It is not in the product yet, since the tests of admission have not run with it.

@@ -177,3 +177,21 @@ The later builds also have [pushback](pushback.md) and other work of that day, s
 **That most of the cost is wake-ups was a wrong guess.** On this machine a saturated replica takes 20 µs for a cached read and 37 for a write, with hardly a wake-up. That makes a floor of 26 µs for the mix, if every read is cached and no other replica writes.
 Batching leaves at most 1,000 wake-ups a second, and saved 5 µs of 84. The other 50 µs were not profiled; cold reads and the tides of three writers are the likely parts.
 A replica of the fleet had four fifths of its time outside the kernel, and no function over 4%. Work was not moved to further threads.
+
+## Smaller futures, and more threads
+
+A profile of a replica of the fleet was flat again. Requests to the store were about a third of it, and cold reads a quarter, with their requests. Decoding and applying tides took 7%.
+The parts that grow with the number of tides, and not with their rows, were under 1% each: the outline of the keys, and asking the filters. **So more tides cost a reader mainly their requests.** The machine was overloaded, so only these shares mean anything.
+
+Three small changes were measured together: a write's future is boxed, so that a read does not carry it; a quorum's client reads the other places' clocks only if its own is wide; and the request hash begins with a larger buffer. The last was not kept.
+
+Nine replicas of a quorum on `cloud` took 10,000 requests a second each, three for each variant, on an idle machine of 32 cores with no link-time optimisation. These are a replica's cores in three runs.
+
+| | In all | Its busiest thread |
+|---|---|---|
+| Before | 0.810, 0.831, 0.862 | The same |
+| With the changes | 0.802, 0.822, 0.848 | The same |
+| And `--threads 3` | 1.31, 1.35, 1.41 | 0.44, 0.45, 0.47 |
+
+**The changes gain 1%, and the target of 40 µs a request is missed by half.** Three threads take 45% off the busiest, for 64% more in all.
+Each run had 1,400 to 2,700 failed reads of 1.2 million, and a visible p99 of 672 to 840 ms. Which replicas caused those was not recorded.

@@ -61,3 +61,5 @@ From a rise of 100 ms, gaps are at least that rise, up to 320 ms, and nothing is
 The first rows have three seeds each, and the last six. The script then passed four runs of four on a full machine, with a queue of at most 1.4 s. With a store of 125 requests a second it passed three of four.
 
 **Cost.** When reads turn slower by over 100 ms, or the process is short of CPU, its gaps are longer for about five seconds.
+A quorum's reader whose far links turn slower by 1.9 s then shows a write after up to 5.8 to 7.6 s, and once needed 10.3 s.
+If it ignores a rise that only the far place has, it needs 4.2 to 6.2 s.
