@@ -1696,3 +1696,12 @@ Two reproductions outside the repository still name the twins of segments. Both 
 
 - `sweeper_deletes_the_last_copy` still reaches its case: the segment returns with its region, and stays. The scenarios of `last_copies` cover that.
 - `slow_check_passes_after_the_refill` no longer does, since a place is replaced and not refilled. It takes the next list's marks for the refill. `fixed/old_check_vouches_for_an_emptied_place.py` and the planted bugs `emptied_place_counts` and `lease_confirms` cover the check, and `models/replacement.py` the replacement. No test on real processes holds a check until the replacement has ended.
+
+## Two expected failures of a quorum's reader
+
+| Test | What differs | Strictness |
+|---|---|---|
+| `no_answer_is_stale_while_a_bucket_is_silent` | It was expected to fail, and must now pass. It failed in one seed of twelve, and now in none of 120. | Stricter |
+| `a_reader_is_as_fast_as_before_five_seconds_after_its_own_place_is_back` | The same. It took up to 200 seeds to find a failure, and none of them fails now. It runs 24. | Stricter, but 24 seeds may miss a relapse |
+
+Neither cause was traced. The second probably ended when [the announced jitter](reading-tides.md#three-changes) stopped following a far place.

@@ -1,7 +1,7 @@
 # From a stored tide to the last reader
 
 **A reader's margin now follows the spread of a tide's landing, and a busy database pays for [bursts of requests](../crates/log/src/burst.rs).**
-In a quorum with 9 replicas, that takes about 45 ms off the time until the last one shows a write. With 300 it takes less, since they can afford only one extra request.
+In a quorum with 9 replicas, that takes about 45 ms off the time until the last one shows a write. With 300 it takes about 20 ms on `cloud`, since they can afford only one extra request.
 
 ## The problem
 
@@ -76,10 +76,21 @@ On real processes, in turn on 32 cores: `tidemark-lab bench --latency cloud --qu
 
 A pool's replica is near the limit of its busiest thread there, and one run of each build tipped over it. The p99 of the 90 led to the third change.
 
+## What the third gains
+
+Two runs each on virtual time, in a quorum on `cloud`, with the new write path and a warm-up of 28 s. The price is the same. This change was not timed by itself on real processes.
+
+| Visible p50 / p99 | Without it | With it |
+|---|---|---|
+| 9 replicas, 30,000 writes a second | 302 / 403, 311 / 412 | 305 / 385, 307 / 388 |
+| 60 replicas, 12 writers, 15,000 writes a second, with the tide gap and bursts of 300 | 368 / 501, 368 / 486 | 373 / 472, 368 / 471 |
+
 ## Missed, and not built
 
 - **Four requests and one download for a tide are missed.** Four are the floor of a proof, and the probes for the timing and the age add about one. Sydney's racing GET adds another download, and a pool's Sydney sends about 13 requests.
   HTTP/1.1 can stop a download only by closing its connection, so a loser is drained. It is not decoded.
+- **300 replicas on `express` gained nothing,** on virtual time or on separate machines. In one run there, whose gatherer's host was slow, each reader in London got 77 404s a second from its own place, where the last release got 8.
+  That was not traced. A tide that lands late there is now asked for every 10 ms, and the jitter no longer shows a far place's delays.
 - **A HEAD before the GET** would download once, but it adds a request's time, and the GET's tail remains.
 - **Fetching one bucket's copy,** which lands 25 ms before its slot, with a HEAD of the slot as the proof. By the draws above it gains about 30 ms for one more HEAD. The copies of one bucket lie under one prefix, and would need shards first. A quorum's twins have them.
 - **Bursts of tides and of segments are two rules.** The gatherer's go to a near place and ignore the jitter. These mostly cross an ocean.

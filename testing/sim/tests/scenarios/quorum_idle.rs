@@ -41,9 +41,7 @@ fn nearly_all_answers_are_fresh_while_a_bucket_is_silent() {
     check_stale_answers(Latency::Standard, Some(London), 30);
 }
 
-/// Still open. In one seed of twelve, a slow answer makes one or two answers stale.
 #[test]
-#[should_panic(expected = "are stale")]
 fn no_answer_is_stale_while_a_bucket_is_silent() {
     check_stale_answers(Latency::Cloud, Some(Sydney), 0);
 }
