@@ -32,7 +32,7 @@ The second readings here are by someone who wrote neither form.
 | `rows_expire_while_every_process_keeps_failing` | 150 s for 60 | **Open:** `rows_expire_within_a_minute…` |
 | `commands_do_not_stall…` | It waited for the next compactor, and still failed 5 of 40 seeds. | **[Open](bugs/snapshot_is_made_twice_beside_a_slow_place.md).** The loose form is now looser: 22 s for every run, and 16 s for a third of them. Second reader: not as strict. Nothing that must pass holds 16 s any more, and the case of a destroyed place has no strict form at all. |
 | `a_command_that_is_interrupted_again…` | It failed 2 of 40 seeds. | The test was wrong: no interruption fell within the move. One now always does. The assertions are the same. Second reader: agreed. |
-| `a_reader_goes_around…` | The latency got 10 s more. | **Open:** `a_reader_is_as_fast_as_before…`. After 5 s, 3 of 60 runs were over the limit. The loose form failed now and then too, and has changed, with no second reader yet. Its baseline is the median of 60 writes, since that of 20 is noisy. After 503s it is **looser:** the reader must read nearby from 10 s on, and the 5 s are an expected failure. It sometimes needs 9 s, which is probably the usual memory of throttling, but is not traced. |
+| `a_reader_goes_around…` | The latency got 10 s more. | **Restored:** `a_reader_is_as_fast_as_before…` passes with its 200 seeds, and must now pass. Earlier, 3 of 60 runs were over the limit. The loose form failed now and then too, and has changed, with no second reader yet. Its baseline is the median of 60 writes, since that of 20 is noisy. After 503s it is **looser:** the reader must read nearby from 10 s on, and the 5 s are an expected failure. It sometimes needs 9 s, which is probably the usual memory of throttling, but is not traced. |
 | `any_moment_within_the_history…` | No moment with an ungathered write | **Restored.** Such a moment may lack only that write. |
 | The scripts of open bugs | They passed whether or not the bug showed. | **Restored,** but for `huge_backlog_is_gathered_too_slowly`. Each must show in one of ten tries. The second try at setting up stays: such a run has judged nothing. |
 | `takeover_is_late_after_failing_requests` | It never showed its bug. | Deleted. In 21 more runs, writes came back within 3.1 s. The issue is listed as having no test. Second reader: no check that could fail CI was lost, but it would serve better in `fixed` than deleted. |
@@ -1688,6 +1688,7 @@ A write that comes just after such a delete now makes its condition false, so fi
 
 | Test | What differs | Strictness |
 |---|---|---|
+| `every_gatherer_that_dies_after_a_slow_download…` | Its two seeds were expected to fail. They pass, and are back among the 48 of `gatherers_that_die_during_a_long_upload_after…`. No fix was aimed at them. | Stricter, with no second reader yet |
 | `all_of_a_large_fleet_stops_after_a_rollback…`, `damaged_carrier_stops_a_quorum_without_one_place` | They were expected to fail, and must now pass. | Stricter |
 | `upgrade_leaves_old_segments_without_a_second_object` | Its set-up is shared with a new script. After a failure it prints less. | The same verdict |
 | The oracle's check of carriers | It ignores `is_next_empty`, which no carrier repeats, and checks that the flag is true. | Stricter |

@@ -112,7 +112,7 @@ Three runs of the suite miss a deadline, and lose nothing:
 - `moves`, seed 7. Both compactors die after many faults, and a replica begins its takeover only after 8.6 s.
 - `commands_do_not_stall…`, seed 4. `snapshot create` takes 24 s, against 22. It was not traced.
 
-With one bucket, two of 48 seeds of `every_gatherer_that_dies_after_a_slow_download…` take over in more than 2 s. In seed 0 the standby begins 1.4 s after the death, and its seal's first PUT lands 0.4 s later. Why each takes so long was not found.
+With one bucket, two of 48 seeds of `every_gatherer_that_dies_after_a_slow_download…` take over in more than 2 s. In seed 0 the standby begins 1.4 s after the death, and its seal's first PUT lands 0.4 s later. Why each takes so long was not found. All 48 passed once the readers were timed differently, so that test is now part of the one that must pass. It may only have moved to other seeds.
 
 While two places keep losing a vote, no term is chosen, since a vote that lacks the promise accepts nothing. It could accept if its twin has that promise. That needs a model, and was not built.
 

@@ -91,6 +91,17 @@ No request failed after the change, and 166 reads did in one run before it. Both
 The nine have no CPU to spare, so they hardly race. Each of the 18 has 1,670 writes a second, which pays for a race only in Sydney.
 These runs leave out 300 replicas, one bucket, `harsh` and `express`.
 
+## 300 replicas on `express`
+
+The first runs on separate machines, with 12 writers and noisy hosts, showed no gain. `17d3f248` had a visible p99 of 836 and 569 ms, and the last release 569 and 590. A million writes cost $0.16 to $0.21, against $0.15.
+The gatherer's GETs of segments waited for a connection about 40 times a second, which they never did in the release. Whether the bursts caused the slow run was not traced.
+On virtual time, bursts and races gain only about 10 ms each on `express`, and the budget buys 300 replicas no shorter tide gap. So the next trial is to switch both off for such a bucket.
+
+## Faults under load
+
+Three real replicas took 2,200 keyed writes a second each, in one bucket and in a quorum. A replica was killed, one was paused, the gatherer was killed, a fifth of a bucket's requests failed, and the quorum lost a link.
+No write was lost, and none of 254,000 answers was wrong. But the machine was busy, so segments raced only part of the time. No scenario of the simulator is aimed at racing segments.
+
 ## Not built
 
 | | Why |

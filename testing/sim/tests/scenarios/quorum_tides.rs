@@ -175,9 +175,7 @@ fn a_reader_is_back_five_seconds_after_the_503s_of_its_own_place() {
     crate::check_each(0..300, |seed| go_around(1, seed, 5..15));
 }
 
-/// Still open. The estimates that time its probes remember the fault for longer than that.
 #[test]
-#[should_panic(expected = "still slower")]
 fn a_reader_is_as_fast_as_before_five_seconds_after_its_own_place_is_back() {
     crate::check_each(0..200, |seed| go_around([0, 4][seed as usize % 2], seed, 5..5));
 }

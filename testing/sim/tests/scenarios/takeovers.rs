@@ -223,17 +223,7 @@ fn gatherers_that_die_during_a_long_upload_are_replaced_as_fast_as_any() {
 /// The downloads take so long that no other read may be answered for seconds.
 #[test]
 fn gatherers_that_die_during_a_long_upload_after_a_slow_download_are_replaced_as_fast_as_any() {
-    // The next test has seeds 0 and 5.
-    gatherers_die_during_a_long_upload(1..5, 1_500);
-    gatherers_die_during_a_long_upload(6..48, 1_500);
-}
-
-/// Still open, and not traced.
-#[test]
-#[should_panic(expected = "the term is sealed")]
-fn every_gatherer_that_dies_after_a_slow_download_is_replaced_within_2_s() {
-    gatherers_die_during_a_long_upload(0..1, 1_500);
-    gatherers_die_during_a_long_upload(5..6, 1_500);
+    gatherers_die_during_a_long_upload(0..48, 1_500);
 }
 
 /// The compactors `download` so many bytes in a millisecond.
