@@ -1515,7 +1515,7 @@ Second reading: the three scripts and the scenario are as strict or stricter, an
 ## The scenarios without a quorum, under format 5
 ## A quorum's scenarios, after marks and fences
 
-Four tests are now expected failures, with the same seeds and limits. None loses a write or gives a wrong answer. No row has had a second reader.
+Four tests are now expected failures, with the same seeds and limits. None loses a write or gives a wrong answer.
 
 | Test | Why | Caused by format 5? | State |
 |---|---|---|---|
@@ -1526,9 +1526,10 @@ Four tests are now expected failures, with the same seeds and limits. None loses
 | `strong_reads_are_in_time_when_the_home_becomes_slow`, 750 ms, seed 0 | The gatherer offers its place, the takeover stops the tides for 2.5 s, and a read takes 6.0 s. | Probably. The kind was known, but this run passed, and takeovers are now slower. | **Open** as `…slow_home_causes_a_takeover`. The other 17 runs are judged as before. |
 | `a_quorum_heals_its_history…` | The test was wrong. It took the return of the files for the place's, and destroyed a second place 0.6 s after the first was emptied. | Yes. A place now counts again only once it is replaced. | It also waits for the replacement, within the same 40 s. Every assertion is unchanged. |
 
-## The suites on real processes, after format 5
+Second reader: **weaker,** as the table says, with the same limits. Only `a_place_that_is_emptied_again…` still is: its 30 s are an expected failure, and 50 s must pass. The other deadlines [are back](#losing-a-region).
+`a_quorum_heals_its_history…` is as strict, since its 40 s now cover more.
 
-None of these has had a second reader yet.
+## The suites on real processes, after format 5
 
 | Test | Why | State |
 |---|---|---|
@@ -1542,9 +1543,10 @@ None of these has had a second reader yet.
 | `during_cut` in `promises/doctor.py` | It took a record's first cut. If that was of writes only, the replica was rightly not stale, and the forgery of L1 was none. | It takes cuts of everything. The record of `sampler` has only such a cut, so nothing changes there. |
 | `writes_are_saved_after_a_rollback.py` and `…_while_reads_fail.py` | They needed a new replica to answer without a repair. A new gatherer now finds the cuts of the old one's later tides, raises an alarm and waits for `repair`, where it began a second history. | The faults are the same. If the new replica raises that alarm and does not answer, every write that was reported as saved counts as missing. The second still fails on the last release. |
 
-## A quorum's moves, after the fences
+Second reader: as strict, with two exceptions. `a_timer_that_jumps…` is narrower: it no longer writes at a replica that has just been kept from the tides, and its lost margin was never explained.
+`a_write_whose_home_fails…` no longer shares its row with other writers, where leaving out their deletes would have done. Seed 47 of `conditions` has since come back.
 
-This has had no second reader yet.
+## A quorum's moves, after the fences
 
 | Test | Why | State |
 |---|---|---|
@@ -1553,9 +1555,11 @@ This has had no second reader yet.
 | `a_quorum_survives_each_fault…` | Seed 47 passed with the fences alone, and fails after later changes to the requests. London is rolled back and both compactors die. A replica takes over after 8.5 s, and the other then refuses a write. The fence's wait is the likely cause, but that was not shown. | The other 59 seeds run as before. Seed 47 is a test of its own, which is expected to fail with that refusal. So it skips the checks at a run's end. |
 | `random_moves_keep_every_promise` | In seed 4 a file still holds metadata at the deadline. [Format 4 did that too](rare-failures.md), in rare seeds. This one comes and goes with changes to the requests, and was not traced. | The other 7 seeds run as before. Seed 4 is a test of its own, which is expected to fail in that way. |
 
+Second reader: the first three rows were weaker, exactly as they say. The 3 s and seed 47 have [come back](#losing-a-region), and so has seed 4. `commands_do_not_stall…` is still **weaker,** by 1 s.
+
 ## Carriers in a quorum, and lost tides with one voter
 
-This has had no second reader yet. No limit, seed or workload has changed, except where a row says so.
+No limit, seed or workload has changed, except where a row says so.
 
 | Test | Why | State |
 |---|---|---|
@@ -1574,9 +1578,13 @@ This has had no second reader yet. No limit, seed or workload has changed, excep
 | `metadata_is_dropped_in_time_after_random_moves` | Its seed 4 now passes, although nothing was fixed. | The seed is back in the ordinary test, and no test shows that bug. |
 | Four tests of `admin` in `quorum.rs` | They named a segment's twin, or lost a segment without its carrier. | They lose both. `verify` no longer knows that a log's last segment was in two places, which its twin had shown. |
 | The oracle | With three voters, a segment counts only with its carrier, and a log needs two seals. | Stricter. It ignores `next_places` in a carried segment, and allows one seal in a run with damage. |
+
+Second reader, of the scenarios and the tests of `admin`: the faults that now hit a carrier are as strict, and `the_last_tides…` is stricter. The earlier cut in `a_segment_that_returns…` only makes sure of its premise.
+**Weaker:** a log's last segment that one place has lost need only be listed by `verify`, and is no longer a problem. Seed 1 of `…many_takeovers…` is excused at a timeout, and so skips the checks at its end. The oracle's row was not compared.
+
 ## The commands with one voter
 
-This has had no second reader yet. Without `TIDEMARK_ONE_VOTER=1`, the tests in Rust assert what they did. [The differences](one-voter-commands.md#what-verify-and-repair-do-differently) have the reasons.
+Without `TIDEMARK_ONE_VOTER=1`, the tests in Rust assert what they did. [The differences](one-voter-commands.md#what-verify-and-repair-do-differently) have the reasons.
 
 | Test | Change |
 |---|---|
@@ -1591,17 +1599,21 @@ This has had no second reader yet. Without `TIDEMARK_ONE_VOTER=1`, the tests in 
 | `interrupted_import_has_imported.py`, `promotion_takes_a_mirror_that_missed_the_import.py` | They stop at the PUT of the manifest's copy, and not at any under `copies/`, where the votes lie too. |
 | `lost_tide_and_copy_lower_the_age.py` | It loses the tide after the first that it sees, since slot and twin are sent at once. |
 | `upgrade/interrupter.py` | A request that is sent beside the last change now waits for the kill. Dropping it could end the command with an error first. |
-## Checked deletes, and a seal's twin
 
-This has had no second reader yet.
+Second reader: the branches for one voter [are gone](#one-voter-is-removed). The changes to three scripts in the last three rows remain, as does that to the interrupter. They are as strict: each aims the same fault more exactly, and keeps its verdict.
+
+## Checked deletes, and a seal's twin
 
 | Test | Why | State |
 |---|---|---|
 | The oracles of the laws and of the simulator | They let an overruled write take out what it had seen, which was the bug. | Stricter: it has no effect. |
 | `paused_gatherer_passes_its_seals_twin.py` | The successor could rightly accept Ann's claim, and the set-up then failed. | As strict. A plain write creates the row before the takeover, and Bob tests its register `driver`. Either claim still makes the other false, and the faults and the verdict are the same. |
+
+Second reader: both oracles are as exact, under the better rule. The script is as strict, since two accepted claims still fail it.
+
 ## Conflicts by field
 
-This has had no second reader yet. [The design](busy-rows.md) has the reasons.
+[The design](busy-rows.md) has the reasons.
 
 | Test | Why | State |
 |---|---|---|
@@ -1610,9 +1622,12 @@ This has had no second reader yet. [The design](busy-rows.md) has the reasons.
 | The random kind `conditions` | Half of its runs now have a busy row, so each seed is another run. | The limits are the same. |
 | `rows_expire_in_time_after_the_stores_clock_was_behind` | It was seed 47 of that kind, which no longer shows [the open bug](bugs/clock_behind_at_the_start_delays_expiry.md). | A directed scenario is the expected failure now, with a control that passes. Seed 47 is back among the others, and must pass. |
 
+Second reader: the oracle is as exact under the new promise, which is weaker than the old. It accepts any log as a tide's first, and still demands each answer and effect. The drain is demanded wherever a condition was false on a missing row.
+The directed scenario has a control, and seed 47 is back. The model was not compared.
+
 ## Losing a region
 
-This has had no second reader yet. [The journal](losing-a-region.md) has the changes.
+[The journal](losing-a-region.md) has the changes.
 
 | Test | Why | State |
 |---|---|---|
@@ -1625,9 +1640,12 @@ This has had no second reader yet. [The journal](losing-a-region.md) has the cha
 | Seed 47 of `a_quorum_survives_each_fault…`, and seed 4 of `random_moves_keep_every_promise` | They pass again, probably by chance, so their known issues stay. | Back among their siblings. |
 | The oracle's model of a home that became a quorum | It took any term that the manifest did not list yet for the home's. | It also reads the version of the places in the tide, since a term may send tides before it is chosen. No check changes. |
 
+Second reader: the first two rows are stricter. The next three follow a changed design, with the same deadlines or shorter ones.
+`a_replica_returns…` is **weaker** than it says: the expected failure stops at London's case, so Sydney's case of seed 2 never runs. The oracle's row was not compared.
+
 ## The manifest of one voter
 
-With one bucket's protocol, these tests inject what they did. None has had a second reading.
+With one bucket's protocol, these tests inject what they did.
 
 | Test | What differs with one voter | Strictness |
 |---|---|---|
@@ -1641,6 +1659,8 @@ With one bucket's protocol, these tests inject what they did. None has had a sec
 | `one_voter::random_runs_that_lose_one_object…` | Seeds 5 and 11 of `quorum-takeovers` miss a deadline of the recovery. They passed while segments had twins. | **Open.** Each has a test that is expected to fail. Any other broken promise in them still fails. |
 | The oracle: a sole voter gets no mark | An operator may store one, as a move to three voters does. | Looser, for that command |
 
+Second reader: this is history, since the mode [is gone](#one-voter-is-removed). In `rollbacks`, the swaps and the old manifest are again those of one bucket, which lose no case.
+
 ## One voter is removed
 
 The scenario module `one_voter`, `backlog::so_it_is_with_one_voter`, a unit test of a sole place, two models and three planted bugs are deleted with [the mode](one-protocol.md#why-it-was-removed) that they tested.
@@ -1648,33 +1668,33 @@ The tests of the three sections above that had a branch for one voter are as the
 
 ## After flow control and carriers were merged
 
-This has had no second reader yet.
-
 | Test | Why | State |
 |---|---|---|
 | `gatherers_that_die_during_a_long_upload_after_a_slow_download…` | Seeds 0 and 5 of 48 each have one takeover of over 2 s. They passed before flow control and the other late changes were merged. The cause was not traced. | **Looser.** The other 46 seeds run as before. Those two are an expected failure. |
 | `random_moves_keep_every_promise` | Seed 7 passes since a gatherer's tides are excused while no majority answers. That may be luck. | All 8 seeds are ordinary again. |
 | `commands_do_not_stall_beside_a_slow_or_destroyed_place` | Seed 4 took 24 s for 22, and passes since the same changes. The cause was not traced. | Unchanged. |
 
-## A proxy that delayed the writes which it was to time
+Second reader: the first row is **weaker,** and by more than it says. The expected failure stops at seed 0, so seed 5 never runs, and neither seed gets the later checks. The second row is stricter.
 
-This has had no second reader yet.
+## A proxy that delayed the writes which it was to time
 
 | Test | Why | Strictness |
 |---|---|---|
 | `plain_writes_wait_for_a_long_takeover.py` | It failed in about one run of five on a loaded machine. It sent all requests of the replica through a proxy in Python, to hold back a few. A Sydney reader sends 200 to 600 a second, so the proxy queued, the reader fell behind and sent more. Of 80 loaded runs, none failed, but 9 had refusals, and one write took 2.4 s. The slow writes and refusals that were traced came before the seal. The stores now hold the takeover back, and the slowest write of 16 such runs took 0.4 s. | The same 3 s. The 14 s count from the seal, and no longer from the gatherer's death. It also checks that the takeover was held back. |
 
-## A quorum that queues
+Second reader: as strict. Every write from the gatherer's death on still has 3 s, the hold is no shorter, and the new premise rules out a run that tests nothing. It was not run on a program with the bug.
 
-This has had no second reader yet.
+## A quorum that queues
 
 | Test | Why | Strictness |
 |---|---|---|
 | `a_quorum_that_queues_takes_99_writes_in_100` | It replaces `…takes_three_quarters_of_the_writes`, and the expected failure `…gets_no_write_refused`, whose six seeds [now pass](bugs/queueing_store_gets_writes_refused.md). | The same workload and seeds. It allows 12 failed writes in place of 300. It does not demand none, since similar rules had up to 7. A quorum at 200 requests a second is still an expected failure. |
 
+Second reader: stricter than the test that had to pass, with the same workload. But the expected failure is gone although the bug may not be, so nothing now asks for no refusal at 300 requests a second.
+
 ## Every checked delete has an intent
 
-A write that comes just after such a delete now makes its condition false, so five scripts could no longer set up their case. This has had no second reader yet.
+A write that comes just after such a delete now makes its condition false, so five scripts could no longer set up their case.
 
 | Test | What differs | Strictness |
 |---|---|---|
@@ -1683,6 +1703,12 @@ A write that comes just after such a delete now makes its condition false, so fi
 | `checked_delete_erases_a_waiting_conditional_write` | The delete may be refused. | The same verdict |
 | `checked_delete_overrules_a_write_with_if_exists` | It is fixed. The write may be refused, and the row must then be absent. | Stricter |
 | The simulator's oracle | It judges `unchanged_since` and `not_deleted_since`, and skips intents. | Stricter: no client's checked delete may erase a write that it has not seen. |
+
+Second reader: the first row is as strict, and the oracle is stricter. It takes a refusal of `unchanged_since` or `not_deleted_since` on trust, so it cannot show a needless one. Three scripts ask less than their rows say:
+
+- `overruled_write_erases_half_of_a_plain_one` is **weaker.** It takes any answer to the second write, and no longer needs an overruled one. No test on real processes now has rule D6b.
+- `checked_delete_erases_a_waiting_conditional_write` is **weaker.** It passes if all five deletes are refused, even if no write is saved either.
+- `checked_delete_overrules_a_write_with_if_exists` is stricter than an expected failure. But any error counts as its refusal, a timeout too.
 
 ## Fixed losses, and two old reproductions
 
@@ -1696,3 +1722,5 @@ Two reproductions outside the repository still name the twins of segments. Both 
 
 - `sweeper_deletes_the_last_copy` still reaches its case: the segment returns with its region, and stays. The scenarios of `last_copies` cover that.
 - `slow_check_passes_after_the_refill` no longer does, since a place is replaced and not refilled. It takes the next list's marks for the refill. `fixed/old_check_vouches_for_an_emptied_place.py` and the planted bugs `emptied_place_counts` and `lease_confirms` cover the check, and `models/replacement.py` the replacement. No test on real processes holds a check until the replacement has ended.
+
+Second reader: the first row is stricter, and nothing else in those tests has changed. The script of the upgrade has the same faults and verdict. The oracle is stricter. The two reproductions were not run.
