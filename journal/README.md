@@ -226,6 +226,7 @@ These stay, because they show why a design was given up.
 | [checking-the-manual](checking-the-manual.md) | The manual's commands, run as a new user would. |
 | [checks-of-format-5-rows](checks-of-format-5-rows.md) | An independent check of format 5's rules for rows, keys and files. |
 | [checks-of-carriers-and-bounds](checks-of-carriers-and-bounds.md) | Independent tests of carriers, takeovers, bounds and strong deletes. |
+| [checks-of-racing-segments](checks-of-racing-segments.md) | An independent test of busy logs under faults, damaged carriers and a quorum's upgrade. |
 | [checks-of-format-5-quorum](checks-of-format-5-quorum.md) | An independent check of a quorum's marks, replacements, fences and upgrade. |
 | [checks-of-ranks-and-queries](checks-of-ranks-and-queries.md) | An independent test of ranks, sums, live queries and checked deletes. |
 | [reviews](reviews.md) | Defects found by reading the code. |
