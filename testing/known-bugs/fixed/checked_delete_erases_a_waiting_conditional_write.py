@@ -21,7 +21,7 @@ def write(change, test, tide, headers=None):
 
 
 def is_erased(key):
-    """None if the delete was not judged."""
+    """None if the delete was not judged, or neither it nor the write was saved."""
     far.write(op("set", key, "old", value=1))
     read, other = far.get(key, "pull=strong"), near.write(op("incr", "other", "n", by=1))
     if (read[0], other[0]) != (200, 200):
@@ -33,7 +33,7 @@ def is_erased(key):
         time.sleep(0.1)
         deleted = write(op("delete", key), "unchanged_since", tide)
     status, answer = far.get(key, "pull=strong")
-    if deleted not in (200, 409) or status != 200:
+    if deleted not in (200, 409) or status != 200 or 200 not in (deleted, written.result()):
         return None
     return written.result() == 200 and answer["row"] is None
 

@@ -17,4 +17,5 @@ deleted = near.api("POST", "/v1/write?timeout_ms=25000", delete, 40)[0]
 premise(deleted == 200, "the delete is saved")
 status = far.api("POST", "/v1/write?timeout_ms=25000", write, 40)[0]
 row = near.get("k", "pull=strong&timeout_ms=25000", timeout=40)[1]["row"]
-verdict((status == 200) == (row is None), f"the write got {status}, and the row is {row}")
+is_right = row is not None if status == 200 else status == 409 and row is None
+verdict(not is_right, f"the write got {status}, and the row is {row}")

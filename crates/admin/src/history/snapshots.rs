@@ -69,8 +69,11 @@ pub async fn create(places: &Places, name: Option<&str>) -> Result<Snapshot> {
     let name = name.map_or_else(|| format_time(time_ms).replace(':', ""), Into::into);
     check_new(&manifest, &name)?;
     // The compactor sees a request only at its next listing, so that wait runs beside the read.
-    request_turn(places).await?;
-    let (mut saved, ()) = futures::try_join!(Saved::read(store), Box::pin(check_files(places)))?;
+    let ((), mut saved, ()) = futures::try_join!(
+        request_turn(places),
+        Saved::read(store),
+        Box::pin(check_files(places))
+    )?;
     let mut sent = Vec::new();
     for _ in 0..MAX_ATTEMPTS {
         manifest = bucket.manifest().await?.value;
