@@ -2,7 +2,7 @@
 
 Each file says how a bug showed, what caused it, how it was fixed, which test shows it, what the fix cost, and who found it. Most are named after the
 script that first showed them on real processes. Such a script gives way to a regression test, or becomes one. The bugs that are still open are
-[in the README](../../README.md#known-issues), and their scripts have their causes.
+[in the README](../../docs/known-issues.md), and their scripts have their causes.
 
 | Bug | What a user saw |
 |---|---|
