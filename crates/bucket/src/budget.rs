@@ -25,7 +25,8 @@ const WRITES_PER_BURST_GET: f64 = 3.0;
 /// A shorter burst finds a segment no sooner than one late GET does. A longer one gains nothing more.
 const BURST_GETS: RangeInclusive<usize> = 3..=12;
 /// One gatherer sends all bursts. So they get shorter once they would have more GETs a second than this.
-const MAX_BURST_GETS_PER_SECOND: f64 = 10_000.0;
+/// At the peak, that leaves none to the small segments of a fleet in which every replica writes.
+const MAX_BURST_GETS_PER_SECOND: f64 = 3_000.0;
 /// The rate of writes is averaged over about this time.
 const RATE_PERIOD: Duration = Duration::from_secs(1);
 /// Readers time their probes for several gaps ahead. So a gap changes only when the rate asks for one
@@ -105,6 +106,6 @@ mod tests {
             |is_far| [0.0, 900.0, 1100.0, 2500.0, 1e6].map(|it| extra_segment_puts(it, is_far));
         assert_eq!([puts(false), puts(true)], [[0, 0, 0, 1, 2], [0, 0, 1, 2, 2]]);
         let gets = |rate| [0, 8, 10, 30, 1000].map(|it| burst_gets(it, writes_per_burst_get(rate)));
-        assert_eq!([gets(100.0), gets(100_000.0)], [[0, 0, 3, 10, 12], [0, 0, 0, 3, 12]]);
+        assert_eq!([gets(100.0), gets(30_000.0)], [[0, 0, 3, 10, 12], [0, 0, 0, 3, 12]]);
     }
 }
