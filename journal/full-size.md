@@ -113,7 +113,7 @@ It was never compared with the release build in one fleet, and is now in [`exper
 
 ## The final build
 
-This is `224d25dd` against the release `a3231f54`, both with LTO, under the later benchmark and store. The command is that of [the peak](../docs/performance.md#the-peak).
+This is `224d25dd` against the release `a3231f54`, both with LTO, under the later benchmark and store. The command is that of [the peak](past-runs.md#the-peak).
 Nothing failed. **No run counts as a result,** since the load's own delays can have added over a tenth to each p99.
 
 | In order | Visible p50 / p99 | The load added at most | Saved p99 | Wrong / lost | $ | MiB |

@@ -605,3 +605,113 @@ The misses, in bold, are [pauses of the garbage collector](python-transport.md#t
 read was back at about 1 ms after 3 to 6 s. No call failed, and the rows counted every write once.
 
 With `--threads 25`, threads that share one blocking client made 70 writes and 139 reads a second.
+
+## The performance page of `4b6f65b7`
+
+"The peak's load" and the first table of "Losing a region" are of that build, on one 32-core machine. "The last release" here is `224d25dd`. † marks a build without link-time optimisation, and bold figures missed their target.
+
+### The peak's load
+
+```sh
+cargo build --release --workspace
+scripts/place-on-cores 10 22 target/release/tidemark-lab bench --latency cloud --replicas 150 --rows 20000000 \
+    --rate 30000 --reads 60000 --warm-up 20s --seconds 20 --hold hot --memory 256MiB --disk 64MiB \
+    --read-back-one-in 200 --allow-failures
+```
+
+That is the whole load, on 20 million rows. The quorum had `place-on-cores 12 20` and `--quorum --replicas 90`. Each ran three times, and no request failed.
+
+| † | One bucket, 150 replicas | Target | A quorum, 90 replicas | Target |
+|---|---|---|---|---|
+| Visible, p50 | 506 to 516 | | 475 to 487 | |
+| Visible, p99 | 618 to 627 | 650 | **717, 602,** 598 | 600 |
+| Saved in US-East, p99 | 330 to 332 | | **403, 309, 299** | 290 |
+| In London | 463 to 467 | | **401, 311, 299** | 290 |
+| In Sydney | 643 to 647 | | **512, 406, 395** | 385 |
+| Warm read, p99 | **7 to 12** | 5 | **182, 46, 23** | 5 |
+| Dollars for a million writes | 0.61 | 1.00 | 1.00 | 1.00 |
+| Cores of a replica | 0.13 | | 0.20 | |
+
+The benchmark marked the quorum's first run as "not a result", because its own load was late. So it did with all three runs of a quorum of 150, on 22 cores.
+Those had a visible p99 of **1,278 to 6,586**, and cost **$1.30 to $1.70**. In one, **2,088 requests failed**.
+
+### The peak
+
+These figures are the last release's. With 300 replicas and 20 million rows †, both it and a build with most of this version's fixes fell over 10 s behind in some runs on a busy host, and refused requests.
+
+```sh
+cargo build --release
+scripts/place-on-cores 9 23 scripts/scenarios peak --latency cloud --warm-up 30s --seconds 30 --allow-failures
+```
+
+The 300 replicas have 23 cores, and nearly fill them. The two builds ran in turn, with one bucket. **The benchmark marked all five runs as "not a result":** its own load was late,
+which can have added up to 94 to 224 ms to a p99. The ranges overlap, so they prove no gain at the p99.
+
+| | The last release, three runs | The one before, two runs | Target |
+|---|---|---|---|
+| Visible, p50 | 618, 623, 618 | 750, 680 | |
+| Visible, p99 | **881, 848, 778** | 987, 819 | 650 |
+| Saved in Sydney, p99 | 528 to 659 | 623, 504 | |
+| Warm read, p99 | **119 to 256** | 205, 98 | 5 |
+| Failed requests | None | None | None |
+| Wrong answers in 482,000; lost writes | None | 62 and 52; one in each run | None |
+| Dollars for a million writes | **1.03** | 1.00, 1.01 | 1.00 |
+| Cores of a replica; of the machine | **0.072; 30** | 0.072; 30 | 0.040; 18 |
+| A replica's MiB | 173 | 153 | |
+
+[The first working version](baseline.md) is quicker in a small fleet. With 45 replicas, no reads and no keys, three runs had a visible p99 of 553 to 565, against 627 to 631 in the last release.
+
+### Other layouts
+
+These earlier runs put the same load on 150 replicas, with `--replicas 150` and 11 or 12 cores apart, for 15 to 20 s. No request failed.
+Fewer writers make fewer PUTs, so 300 cost more. [Scale](../docs/scale.md) has quorums of 300 and 1,000 replicas, and an hour with faults.
+A quorum then had no [twins](../docs/quorum.md#cost), which double its PUTs, so it costs more today.
+
+| Flags | Million rows | Visible p99 | Target | Dollars | Target |
+|---|--:|--:|--:|--:|--:|
+| None † | 400 | 631 | 650 | 0.61 | 1.00 |
+| `--conditional 0.01` † | 400 | 631 | No change | 0.61 | |
+| `--latency standard` | 400 | **725** | 640 | 0.55 | |
+| `--places 3` † | 20 | 631 | No change | 0.58 | 0.80 |
+| `--quorum --writers 30` † | 20 | **586** | 550 | 0.53 | 0.60 |
+| The same with `--latency express` † | 20 | **432** | 400 | 0.10 | 0.25 |
+| `--quorum --latency standard` † | 20 | **1,073** | 600 | 0.81 | |
+
+[Mirrors](../docs/places.md) cut the p99 of Sydney's cold reads from 293 to 96 (target 100), and the traffic between regions from 174 to 16 MB a second (target: a tenth).
+
+### Losing a region
+
+This is [the quorum of 90](#the-peaks-load) with `--reads 30000 --seconds 50 --fault kill:site:us-east@4s+17s`. †
+All three runs were marked "not a result": the late load can have added 0.7 to 1.3 s to a p99.
+
+| | Three runs | Target |
+|---|---|---|
+| While US-East is away, writes show within | **8.9 to 10.3 s** | 6 s |
+| Saved meanwhile in London; in Sydney, p99 | 770 to 791; 1,229 to 1,319 | |
+| It returns after 17 s, and is current in | 6.8 to 7.5 s | 10 s |
+| The fleet is back to normal in | **21 to 23 s** | The return is unnoticed |
+| Failed requests at healthy replicas | **2,968 to 7,647** | None |
+
+The loss of a bucket alone was measured on an earlier build, with 150 replicas on a busy host. †
+
+| Fault | Measured | Target |
+|---|---|---|
+| `kill:bucket:london` | Writes show within 2.7 s; no failure | 3 s; no failure |
+| `cut:bucket:sydney` | Within **3.2 s**; **40 reads time out** | The same |
+
+### Other traffic
+
+The command is `scripts/scenarios NAME --seconds 20`. The target is a visible p99 of 1,000 and no failure, with 300 replicas and empty caches.
+**That overloads this machine.** With 60 replicas and a fifth of the load nothing fails, and only the first three seconds are over the target.
+
+| | 60 replicas | 300 replicas | Their failed requests |
+|---|--:|--:|--:|
+| `social` | 950 | **24,904** † | **1.3 million** |
+| `jobs` | **1,294** | **29,491** † | **1.5 million** |
+| `cache` | 836 | **8,520** † | **134,000** |
+| `results` | **2,195**, with a fifth of the rows | **58,720** † | **3.2 million** |
+| `cold-start` | | **2,572** | **1,492** |
+| `return`, for 45 s | | **2,851** † | **3,575** |
+
+The load fell behind in all runs of 300 except `jobs`. In `overload` †, six replicas that can serve 18,000 requests a second get three times that.
+In two runs they served **75 and 82%** as many, mostly writes (target 90%). The visible p99 was **4,850 and 3,588** (target 2,000).
