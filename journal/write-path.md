@@ -112,3 +112,17 @@ No write was lost, and none of 254,000 answers was wrong. But the machine was bu
 | Dropping a burst's other downloads | About four GETs of a burst hit, and each is decoded. That is part of the compactors' 0.6 core. |
 
 A new gatherer takes a silent log's age from the number of tides since its floor, and the last gap. If the load has fallen just before a takeover, it may retire that log after half of `retire_after`. No saved write is lost by that.
+
+## A lower limit on bursts
+
+A quorum of 300 that all write [collapsed](where-the-time-goes.md#after-the-work-on-latency) on busy hosts. Its gatherer's GETs found 6,400 to 8,700 segments a second, and 2,300 in the last release.
+So all bursts together may now have 3,000 GETs a second, in place of 10,000. That leaves none to such a fleet. **It is a guess at the cause, and was not tried at that size.** The figures above, and those in the manual, are from before it.
+
+`79223a66` and `a9a50cbf` ran in turn on 32 cores, three times each: a quorum on `cloud`, a million rows, 12 s after a warm-up of 10 s.
+
+| Visible p99, ms | Before | After |
+|---|---|---|
+| A pool of 18, with 30,000 writes and 60,000 reads a second | 578, 524, 520, for $0.38 to 0.40 | 442, 438, 428, for $0.56 to 0.61 |
+| 200 replicas that all write, with 20,000 writes and 10,000 reads | 15,073, 791, 2,228 | 897, 860, 864 |
+
+The pool keeps its gain. **No run of the second row counts as a result,** since the load was the limit, and the host kept the two slowest waiting. No run had a takeover, a wrong answer or a lost write.

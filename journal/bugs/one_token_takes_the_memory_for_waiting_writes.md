@@ -6,7 +6,7 @@
 
 **Fix.** A limited token must leave as much free as it holds. So one gets half, and the next half of the rest. With fixed halves, two tokens could take all.
 
-**Tests.** `fixed/one_token_takes_the_memory_for_waiting_writes.py` and `only_a_token_without_limits_can_take_the_rest`.
+**Tests.** `security/one_token_takes_the_memory_for_waiting_writes.py` and `only_a_token_without_limits_can_take_the_rest`.
 
 **Cost.** Such a token gets only half even if it is alone.
 

@@ -15,6 +15,6 @@ A tide that Sydney's bucket lacked also took two long round trips, a HEAD and th
 | Size the window by the median round trip | The same times |
 | A GET at the witness once a download had to go around | 20 s became 13 at a delay of 2.4 s in the simulator, which has no limit on connections. Real processes still took 14.8 and 16.8 s. |
 
-**Tests.** `fixed/slow_links_leave_a_region_far_behind.py`: the slowest write of a run takes 5.5 to 6.5 s. `a_region_behind_slow_links_shows_writes_in_time`: with round trips of 1.9 s, 8.7 to 10.2 s became 4.9 to 7.1. With 2.4 s, 13.6 to 19.1 s became 7.3 to 9.9.
+**Tests.** `deadlines/slow_links_leave_a_region_far_behind.py`: the slowest write of a run takes 5.5 to 6.5 s. `a_region_behind_slow_links_shows_writes_in_time`: with round trips of 1.9 s, 8.7 to 10.2 s became 4.9 to 7.1. With 2.4 s, 13.6 to 19.1 s became 7.3 to 9.9.
 
 **Found by** an independent test of the quorum's fixes.

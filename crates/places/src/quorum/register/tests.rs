@@ -195,7 +195,8 @@ async fn a_vote_that_is_lost_after_its_promise_follows_its_twin() {
     for place in quorum.places() {
         place.bucket().delete(&[VOTE]).await.unwrap();
     }
-    assert!(quorum.choose(promised, renamed).await.unwrap().is_some());
+    let change = |old: &Manifest| Some(Manifest { generation: 1, ..renamed(old)? });
+    assert!(quorum.choose(promised, change).await.unwrap().is_some());
 }
 
 #[tokio::test(start_paused = true)]
