@@ -66,6 +66,12 @@ pub enum Error {
          old program's `tidemark places` first"
     )]
     NeedsOldMove,
+    /// A quorum's upgrade has locked the old processes out, and then failed for this reason.
+    #[error(
+        "the upgrade has not ended, and until then neither the old program nor the new one can run: \
+         {0}. Once that is mended, run `tidemark upgrade` again"
+    )]
+    HalfUpgraded(Box<Self>),
     /// An upgrade has changed the format, and then failed for this reason.
     #[error(
         "the database has the new format, but not every old process is fenced: {0}. Once that is \

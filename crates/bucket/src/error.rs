@@ -94,16 +94,6 @@ impl Error {
     }
 }
 
-/// Runs `attempt` once more if its bytes were damaged, since that may have happened in transit.
-pub async fn twice_if_corrupt<T, F: Future<Output = Result<T>>>(
-    attempt: impl Fn() -> F,
-) -> Result<T> {
-    match attempt().await {
-        Err(Error::Corrupt { .. }) => attempt().await,
-        result => result,
-    }
-}
-
 impl From<object_store::Error> for Error {
     fn from(error: object_store::Error) -> Self {
         use object_store::Error::{Generic, PermissionDenied, Unauthenticated};

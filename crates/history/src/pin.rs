@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
-use tidemark_bucket::format::{Features, File, History, Manifest, Pack, Pin, Run, TideHeader};
+use tidemark_bucket::format::{
+    Features, File, History, Manifest, Pack, Pin, RecentDeletes, Run, TideHeader,
+};
 use tidemark_bucket::sst::{InMemorySst, SstWriter};
 use tidemark_bucket::{Error, FileName, ObjectKey, Result};
 use tidemark_places::Places;
@@ -23,7 +25,11 @@ pub fn contents(
     let history = History { packs, ..History::default() };
     // A pin outlives upgrades, and must need no more than the database does.
     let (features, compactor_program) = (manifest.features, Features::NONE.into());
-    Manifest { features, compactor_program, header, runs, history, ..empty }
+    let recent_deletes = match header.id() == manifest.header.id() {
+        true => manifest.recent_deletes.clone(),
+        false => RecentDeletes::unknown_up_to(&header),
+    };
+    Manifest { features, compactor_program, header, runs, history, recent_deletes, ..empty }
 }
 
 /// The file `name` that holds `pinned`, and its bytes.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::FusedFuture;
 use tidemark_bucket::format::{Slot, Tide, TideHeader, TideId};
-use tidemark_bucket::{Bucket, DownloadWatch, Error, ObjectKey, Result, twice_if_corrupt};
+use tidemark_bucket::{Bucket, DownloadWatch, Error, ObjectKey, Result, decode_download};
 use tidemark_crdt::TideNo;
 use tidemark_places::{Answers, Kind, Place, Places, Quorum, patience_for, until_late};
 
@@ -86,11 +86,8 @@ async fn read_anywhere(quorum: &Quorum, id: TideId) -> Result<Option<Tide>> {
 }
 
 async fn read_in(bucket: &Bucket, id: TideId, key: ObjectKey) -> Result<Option<Tide>> {
-    let attempt = || async {
-        let bytes = bucket.get_without_priority(key).await?;
-        bytes.map(|bytes| Slot::<Tide>::decode(id.key(), bytes)).transpose()
-    };
-    Ok(match twice_if_corrupt(attempt).await? {
+    let decode = |it: Option<_>| it.map(|bytes| Slot::<Tide>::decode(id.key(), bytes)).transpose();
+    Ok(match decode_download(key, || bucket.get_without_priority(key), decode).await? {
         Some(Slot::Filled(tide)) => Some(tide),
         Some(Slot::Sealed(_)) | None => None,
     })

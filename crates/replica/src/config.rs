@@ -152,6 +152,8 @@ pub(crate) struct Budget {
     /// The record of which rows those writes changed, from when a tide covers them until no delete
     /// can overrule them.
     pub covered_writes: usize,
+    /// The list of deletes, for the writes that were delayed. It comes out of the headroom.
+    pub recent_deletes: usize,
 }
 
 impl Budget {
@@ -168,6 +170,7 @@ impl Budget {
             rows: percent(10),
             own_writes: percent(10).max(8 * tidemark_crdt::limits::WRITE),
             covered_writes: percent(10).max(32 << 20),
+            recent_deletes: percent(2).clamp(128 << 10, 16 << 20),
         }
     }
 }

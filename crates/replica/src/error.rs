@@ -31,6 +31,12 @@ pub enum Error {
          should start a new row"
     )]
     RowDeleted(RowKey),
+    /// The write was delayed, and the replica's list of deletes does not reach back to its first sending.
+    #[error(
+        "the row {0:?} does not exist, and this replica cannot tell whether it was deleted after \
+         the time in the idempotency key; use a replica that has run for longer"
+    )]
+    MayBeDeleted(RowKey),
     /// A condition of the write was false.
     #[error(
         "the condition if[{index}] is false, so nothing was changed{}",
@@ -119,6 +125,7 @@ impl Error {
             self,
             Self::NoSuchRow(_)
                 | Self::RowDeleted(_)
+                | Self::MayBeDeleted(_)
                 | Self::ConditionFailed { .. }
                 | Self::KeyReused
                 | Self::KeyInDoubt
@@ -172,7 +179,7 @@ impl ApiError for Error {
             Self::BucketUnreachable => Code::BucketUnreachable,
             Self::NotReady | Self::ClocksDisagree => Code::NotReady,
             Self::BehindSession => Code::BehindSession,
-            Self::Unavailable(_) | Self::NoIndex(_) => Code::Unavailable,
+            Self::Unavailable(_) | Self::NoIndex(_) | Self::MayBeDeleted(_) => Code::Unavailable,
             Self::Corrupt(_) => Code::Corrupt,
             Self::Timeout => Code::Timeout,
         }

@@ -21,7 +21,7 @@ from rig import BIN, premise, until, verdict
 
 
 def upgrade(rig, case):
-    has_begun = threading.Event()
+    has_begun, manifests = threading.Event(), set()
 
     def at_london(request, forward):
         if case == "before" or (case == "during" and "logs" in request.path):
@@ -29,7 +29,10 @@ def upgrade(rig, case):
         if has_begun.is_set():
             return None
         answer = forward()
-        if case == "killed" and request.method == "PUT" and request.key.endswith("/manifest"):
+        if request.method == "PUT" and request.key.endswith("/manifest"):
+            manifests.add(request.body)
+        # The first manifest only locks the old processes out.
+        if case == "killed" and len(manifests) == 2:
             command.kill()
             has_begun.set()
         return answer

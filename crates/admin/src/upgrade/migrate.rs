@@ -1,9 +1,12 @@
 //! Taking a database from format 3 or 4 to the present format.
 //!
-//! This version reads all objects of those formats, so only the manifest is rewritten. That swap is
-//! the one step that cannot be undone: an old process stops when it next reads the manifest, or any
+//! This version reads all objects of those formats, so only the manifest is rewritten. Its first swap
+//! is the one step that cannot be undone: an old process stops when it next reads the manifest, or any
 //! segment or tide of a new one, and can neither publish a snapshot nor begin a term. A paused
 //! process reads nothing first, so it is then [fenced](super::fence).
+//!
+//! In a quorum, new processes could miss what an old one saves until then. So there the first swap
+//! only locks the old ones out, and a second one, after the fence, lets the new ones in.
 
 use std::sync::Arc;
 
@@ -20,6 +23,8 @@ use crate::{Error, Result};
 
 /// How often the check of the tides follows a log that has grown meanwhile.
 const MAX_CHASES: usize = 2;
+/// Stands for the compactor in a manifest that neither old nor new processes accept.
+const UPGRADER: &str = "upgrade";
 
 /// The database's format, if that is an earlier one. From now on `places` are read even so.
 pub async fn earlier_format(places: &Places) -> Result<Option<u8>> {
@@ -47,14 +52,24 @@ pub async fn migrate(places: &Places) -> Result<()> {
         if let Some(quorum) = store.quorum() {
             quorum.upgrade_marks().await?;
         }
-        let walk = check_tides(&store).await?;
-        // New processes may start as soon as the manifest is swapped, and read no old twin.
-        copy_old_twins(&store).await?;
-        mend_from_old_twins(&store, walk.decided()).await?;
-        spread_old_segments(&store, walk.decided()).await?;
+        if manifest.compactor != UPGRADER {
+            let walk = check_tides(&store).await?;
+            // These steps can fail, and the old program can still help.
+            copy_old_twins(&store).await?;
+            mend_from_old_twins(&store, walk.decided()).await?;
+            spread_old_segments(&store, walk.decided()).await?;
+        }
+        if store.quorum().is_some() && lock_out_old_processes(&store).await?.opened {
+            match fence_old_processes(&store).await {
+                Ok(()) => return switch_format(&store).await.map(drop),
+                // Only the new `repair` can help now, and that needs the new format.
+                Err(Error::Bucket(BucketError::Corrupt { .. })) => {}
+                Err(error) => return Err(Error::HalfUpgraded(Box::new(error))),
+            }
+        }
     }
     // No process has run on a database that is not opened, and a seal would keep an import out.
-    if !swap_manifest(&store).await?.opened {
+    if !switch_format(&store).await?.opened {
         return Ok(());
     }
     fence_old_processes(&store).await.map_err(|error| Error::NotFenced(Box::new(error)))
@@ -102,11 +117,28 @@ async fn check_tides(store: &Store) -> Result<Walk> {
     Ok(walk)
 }
 
-async fn swap_manifest(store: &Store) -> Result<Arc<Manifest>> {
+/// Stores the manifest in this version's envelope, which no old process can read. Its features stay
+/// those of the old format, so no new process starts either.
+async fn lock_out_old_processes(store: &Store) -> Result<Arc<Manifest>> {
+    swap_old_manifest(store, |new| new.compactor = UPGRADER.into()).await
+}
+
+async fn switch_format(store: &Store) -> Result<Arc<Manifest>> {
+    // With the manifest vacant, a new compactor claims the next epoch without waiting.
+    let switch = |new: &mut Manifest| {
+        (new.features, new.compactor) = (new.features.union(Features::usual()), String::new());
+    };
+    swap_old_manifest(store, switch).await
+}
+
+/// Publishes the manifest as `change` leaves it, unless it has the present format.
+async fn swap_old_manifest(store: &Store, change: fn(&mut Manifest)) -> Result<Arc<Manifest>> {
     let bucket = store.home();
     for _ in 0..MAX_ATTEMPTS {
         let old = bucket.manifest().await?;
-        if !is_old(old.value.features) {
+        let mut new = Manifest::clone(&old.value);
+        change(&mut new);
+        if !is_old(old.value.features) || new == *old.value {
             // An interrupted run may have left the swap without its last step.
             match store.quorum() {
                 Some(quorum) => quorum.publish(&old.value).await?,
@@ -114,9 +146,6 @@ async fn swap_manifest(store: &Store) -> Result<Arc<Manifest>> {
             }
             return Ok(old.value);
         }
-        // With the manifest vacant, a new compactor claims the next epoch without waiting.
-        let features = old.value.features.union(Features::usual());
-        let new = Manifest { features, compactor: String::new(), ..Manifest::clone(&old.value) };
         bucket.swap_manifest(&old, new).await?;
     }
     Err(TOO_SLOW)

@@ -6,13 +6,15 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use object_store::GetOptions;
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::download::Fetched;
 use super::manifest_copy::Trust;
-use crate::error::twice_if_corrupt;
 use crate::format::{Manifest, Terms, TideId, invariants};
-use crate::{Backoff, Bucket, Error, Nonce, ObjectKey, Prefix, Result, Revision, Versioned};
+use crate::{
+    Backoff, Bucket, Error, Nonce, ObjectKey, Prefix, Result, Revision, Versioned, decode_download,
+};
 
 const OPEN_BACKOFF: Backoff = Backoff::from_millis(500);
 
@@ -29,7 +31,7 @@ impl Bucket {
     }
 
     pub(super) async fn read_manifest(&self) -> Result<Versioned<Arc<Manifest>>> {
-        twice_if_corrupt(|| self.fetch_manifest()).await.inspect_err(|error| {
+        self.fetch_manifest().await.inspect_err(|error| {
             error.raise_alarm();
             self.halt_if_fatal(error);
         })
@@ -78,8 +80,8 @@ impl Bucket {
         }
         let manifest = match (fetched, known) {
             (Fetched::Unchanged, Some(known)) => known,
-            (Fetched::Found(Versioned { value, revision }), known) => {
-                let value = Arc::new(Manifest::decode_valid(&value)?);
+            (Fetched::Found(found), known) => {
+                let Versioned { value, revision } = self.decode_manifest(found).await?;
                 self.check_format(&value)?;
                 if value.database != *self.database.id.get_or_init(|| value.database) {
                     return Err(Error::Diverged("it holds another database".into()));
@@ -95,6 +97,25 @@ impl Bucket {
             Some(register) => self.read_register(register).await,
             None => Ok(manifest),
         }
+    }
+
+    /// Decodes the manifest that was `found`, or else one that is downloaded again.
+    async fn decode_manifest(&self, found: Versioned<Bytes>) -> Result<Versioned<Arc<Manifest>>> {
+        let (key, first) = (ObjectKey::Manifest, Mutex::new(Some(found)));
+        let download = || {
+            let first = first.lock().take();
+            async move {
+                let Some(found) = first else {
+                    let gone = || Error::Unreachable("its manifest was there a moment ago".into());
+                    return Box::pin(self.get_versioned(key)).await?.ok_or_else(gone);
+                };
+                Ok(found)
+            }
+        };
+        let decode = |Versioned { value, revision }: Versioned<Bytes>| {
+            Ok(Versioned { value: Arc::new(Manifest::decode_valid(&value)?), revision })
+        };
+        decode_download(key, download, decode).await
     }
 
     fn remember_manifest(&self, manifest: &Versioned<Arc<Manifest>>) {

@@ -109,7 +109,7 @@ impl Revision {
 }
 
 /// Something read from the bucket, and the revision it had.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Versioned<T> {
     /// What was read.
     pub value: T,

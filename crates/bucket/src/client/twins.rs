@@ -17,7 +17,7 @@ use tokio::sync::Notify;
 use tokio::time::sleep;
 
 use crate::format::File;
-use crate::{Backoff, Bucket, Error, ObjectKey, Result};
+use crate::{Backoff, Bucket, Error, ObjectKey, Result, decode_download};
 
 const RESTORE_DELAY: Backoff = Backoff::from_millis(1000);
 /// Every replica may meet one loss together. Their turns are this far apart on average, so most
@@ -50,12 +50,18 @@ impl Bucket {
         futures::try_join!(self.put(key, bytes.clone()), self.put(twin, bytes)).map(drop)
     }
 
-    /// All of `key`, which is `file` or its twin. Bytes that fail are fetched once more.
+    /// All of `key`, which is `file` or its twin. Bytes that fail are fetched until the same come twice.
     pub async fn get_file(&self, file: &File, key: ObjectKey) -> Result<Option<FileBytes>> {
-        let check = |bytes| FileBytes { checked: file.check(&bytes), bytes };
-        match self.get(key).await?.map(check) {
-            Some(FileBytes { checked: Err(_), .. }) => Ok(self.get(key).await?.map(check)),
-            found => Ok(found),
+        let last = Mutex::new(None);
+        let check = |bytes: Option<Bytes>| {
+            let found = bytes.map(|bytes| FileBytes { checked: file.check(&bytes), bytes });
+            let checked = found.as_ref().map_or(Ok(()), |it| it.checked.clone());
+            *last.lock() = found;
+            checked
+        };
+        match decode_download(key, || self.get(key), check).await {
+            Ok(()) | Err(Error::Corrupt { .. }) => Ok(last.into_inner()),
+            Err(error) => Err(error),
         }
     }
 

@@ -11,7 +11,7 @@ use super::frame::{self, Kind};
 use super::{
     Features, History, MirrorManifest, PlaceInfo, PlaceList, Program, Retention, Term, Terms,
 };
-use super::{Gathered, LogEnds, TideHeader, format3, invariants};
+use super::{Gathered, LogEnds, RecentDeletes, TideHeader, format3, invariants};
 use crate::sst::{KeyRange, Sst, SstMeta, SstWriter};
 use crate::{FileName, Nonce, ObjectKey, Result};
 
@@ -23,6 +23,8 @@ const LIST_NONCE: u16 = 10;
 const LEAVING_NONCE: u16 = 11;
 /// The extension with [`Manifest::log_ends`].
 const LOG_ENDS: u16 = 20;
+/// The same for [`Manifest::recent_deletes`].
+const RECENT_DELETES: u16 = 21;
 
 /// What every process of a database agrees on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -94,6 +96,9 @@ pub struct Manifest {
     /// Where the logs ended that `header` has retired.
     #[serde(skip)]
     pub log_ends: LogEnds,
+    /// The latest deletes in the snapshot's tides.
+    #[serde(skip)]
+    pub recent_deletes: RecentDeletes,
 }
 
 /// The times on which a full compaction depends. They affect its cost, and never its correctness.
@@ -158,6 +163,7 @@ impl Manifest {
             places: PlaceList::default(),
             terms: Terms::default(),
             log_ends: LogEnds::default(),
+            recent_deletes: RecentDeletes::default(),
         }
     }
 
@@ -212,6 +218,7 @@ impl Manifest {
             frame::extension(LIST_NONCE, &self.places.nonce),
             frame::extension(LEAVING_NONCE, &leaving_nonce),
             frame::extension(LOG_ENDS, &self.log_ends),
+            frame::extension(RECENT_DELETES, &self.recent_deletes),
         ];
         let plain = frame::serialize_with(self.features, &value, extensions);
         frame::pack_serialized(ObjectKey::Manifest, Kind::Manifest, &plain)
@@ -235,6 +242,7 @@ impl Manifest {
         let ((mut manifest, mut leaving, _), extensions): (Stored, _) =
             frame::deserialize_extended(ObjectKey::Manifest, &plain)?;
         manifest.log_ends = extensions.get(LOG_ENDS)?;
+        manifest.recent_deletes = extensions.get(RECENT_DELETES)?;
         manifest.places.nonce = extensions.get(LIST_NONCE)?;
         if let Some(leaving) = &mut leaving {
             leaving.nonce = extensions.get(LEAVING_NONCE)?;

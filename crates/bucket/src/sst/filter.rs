@@ -6,6 +6,7 @@
 //! scan such a prefix, as in `user:17:` or `orders/2031/`, so a scan too can skip most of the runs
 //! that have nothing for it.
 
+use serde::{Deserialize, Serialize};
 use tidemark_crdt::RowKey;
 use xorf::{BinaryFuse8, Descriptor, Filter as _};
 
@@ -25,7 +26,7 @@ fn prefixes(key: &[u8]) -> impl Iterator<Item = &[u8]> {
 }
 
 /// A key, hashed once for all the filters that it is looked up in.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct KeyHash(u64);
 
 impl KeyHash {

@@ -49,7 +49,7 @@ pub use self::merge::{Merge, Versions};
 pub use self::part::{Continuation, Directory, Part, RowSize, Splitter, StoredPart, Value};
 pub use self::source::{InMemorySst, RemoteSst, Source, SstStore};
 pub use self::writer::{SstOptions, SstWriter};
-use crate::error::twice_if_corrupt;
+use crate::decode_download;
 use crate::format::frame;
 use crate::{Bucket, Error, ObjectKey, Result};
 
@@ -226,7 +226,7 @@ impl Sst {
     }
 
     /// Fetches `range` and decodes it, from its twin if this is a file that is missing or damaged.
-    /// Raises the alarm if decoding fails twice (rule X1 in `docs/protocol.md`), or if a file of the
+    /// Raises the alarm if the same bytes fail twice (rule X1 in `docs/protocol.md`), or if a file of the
     /// current snapshot is missing.
     pub async fn fetch<T>(
         &self,
@@ -235,11 +235,7 @@ impl Sst {
         decode: impl Fn(Bytes) -> Result<T>,
     ) -> Result<T> {
         let (range, decode) = (&range, &decode);
-        let read = |key| {
-            twice_if_corrupt(
-                move || async move { decode(bucket.get_range(key, range.clone()).await?) },
-            )
-        };
+        let read = |key| decode_download(key, move || bucket.get_range(key, range.clone()), decode);
         let error = match read(self.key).await {
             Err(error @ (Error::Gone(_) | Error::Corrupt { .. })) => error,
             result => return result,

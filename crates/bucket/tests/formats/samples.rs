@@ -215,6 +215,7 @@ fn manifest(bottom: File, upper: File) -> Manifest {
     let keys = KeyRange { from: b"a".to_vec(), until: Some(b"z".to_vec()) };
     Manifest {
         log_ends: Default::default(),
+        recent_deletes: Default::default(),
         history: Default::default(),
         retention: Retention {
             tides: vec![Retained { what: 30, remaining_ms: 250_000 }],

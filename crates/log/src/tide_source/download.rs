@@ -3,8 +3,9 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use tidemark_bucket::format::{Entry, Slot, Tide, TideId};
-use tidemark_bucket::{DownloadWatch, Error, Result, twice_if_corrupt};
+use tidemark_bucket::{DownloadWatch, Error, Result, decode_download};
 use tidemark_places::{Answers, Kind, Place, Purpose, Quorum, Verdict, put_back, until_late};
 use tokio::time::sleep;
 
@@ -17,17 +18,15 @@ const ARRIVAL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// What `place` holds in the slot `id`, and the tide if that is intact.
 pub(super) async fn read_in(place: &Place, id: TideId) -> Result<(Held, Option<Tide>)> {
-    let attempt = || async {
-        let Some(bytes) = place.bucket().get(id.key()).await? else {
-            return Ok((Held::Nothing, None));
-        };
+    let decode = |bytes: Option<Bytes>| {
+        let Some(bytes) = bytes else { return Ok((Held::Nothing, None)) };
         let size = bytes.len() as u64;
         Ok(match Slot::decode(id.key(), bytes)? {
             Slot::Filled(tide) => (Held::Tide(size), Some(tide)),
             Slot::Sealed(_) => (Held::Seal, None),
         })
     };
-    match twice_if_corrupt(attempt).await {
+    match decode_download(id.key(), || place.bucket().get(id.key()), decode).await {
         Err(Error::Corrupt { .. }) => Ok((Held::Damage, None)),
         read => read.inspect_err(|error| place.bucket().halt_if_fatal(error)),
     }
@@ -135,11 +134,8 @@ pub(super) async fn download_settled(place: &Place, id: TideId) -> Option<Tide> 
 
 async fn read_copy(place: Place, id: TideId) -> Result<Option<Tide>> {
     let read = async |key| {
-        let attempt = || async {
-            let bytes = place.bucket().get(key).await?;
-            bytes.map(|bytes| Tide::decode(id.key(), bytes)).transpose()
-        };
-        twice_if_corrupt(attempt).await
+        let decode = |it: Option<Bytes>| it.map(|bytes| Tide::decode(id.key(), bytes)).transpose();
+        decode_download(key, || place.bucket().get(key), decode).await
     };
     let [copy, twin] = id.copy_key().with_twin();
     match read(copy).await {

@@ -11,7 +11,7 @@ use futures::StreamExt;
 use futures::future::{OptionFuture, join_all};
 use futures::stream::FuturesUnordered;
 use tidemark_bucket::format::{File, Manifest, may_be_seal};
-use tidemark_bucket::{DownloadWatch, Error, ObjectKey, Priority, Result, twice_if_corrupt};
+use tidemark_bucket::{DownloadWatch, Error, ObjectKey, Priority, Result, decode_download};
 use tokio::time::Instant;
 
 use super::{Kind, Place, Quorum};
@@ -109,8 +109,8 @@ impl Quorum {
         let read = |place: &Place| {
             let (place, watch) = (place.clone(), &watch);
             async move {
-                let get = || async { decode(place.bucket().get_range(key, range.clone()).await?) };
-                let result = match watch.watch(twice_if_corrupt(get)).await {
+                let get = || place.bucket().get_range(key, range.clone());
+                let result = match watch.watch(decode_download(key, get, decode)).await {
                     Err(error @ Error::Corrupt { .. }) => {
                         Err(unless_sealed(&place, key, error).await)
                     }

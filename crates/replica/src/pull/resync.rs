@@ -56,7 +56,7 @@ pub(super) async fn resync(
     metrics::counter!("tidemark_resyncs_total").increment(1);
     let previous = Some(&**state.layers().snapshot());
     let snapshot = Snapshot::new(to, &manifest.runs, on_disk, &shared.caches, previous);
-    state.resync(manifest.header.clone(), snapshot, Instant::now());
+    state.resync(manifest, snapshot, Instant::now());
     None
 }
 

@@ -57,6 +57,7 @@ pub(super) async fn stage(
         let deletes = block.tombstones(|key| written.binary_search(&key).is_ok()).into_iter();
         staged.deletes.extend(deletes.map(|(key, it)| (key.to_vec(), it)));
         staged.other_deletes.extend(unwritten.into_iter().map(|key| (key.to_vec(), number)));
+        staged.recent_deletes.add_block(&block);
         step_bytes += block.memory();
         if step_bytes > BYTES_PER_STEP {
             step_bytes = 0;

@@ -264,8 +264,12 @@ impl LocalSnapshot {
     /// use.
     async fn publish(&mut self, base: &Manifest, tree: &Tree) -> Result<bool> {
         let shared = self.shared.clone();
-        let manifest =
+        let mut manifest =
             Manifest { header: tree.header().clone(), runs: tree.runs().to_vec(), ..base.clone() };
+        if manifest.header.tide > base.header.tide {
+            manifest.recent_deletes =
+                shared.lock().recent_deletes().for_manifest(manifest.header.tide);
+        }
         // After a restart, an index can go on only from rows that are no newer than it is.
         if let Some(indexes) = &shared.indexes {
             indexes.save_through(manifest.header.tide).await;

@@ -72,7 +72,7 @@ impl SnapshotManager {
         let (local, held) = LocalSnapshot::recover(shared.clone()).await;
         if let Some(held) = &held {
             let snapshot = Snapshot::new(held.header.tide, &held.runs, true, &shared.caches, None);
-            shared.lock().start_from(held.header.clone(), snapshot, Instant::now());
+            shared.lock().start_from(held, snapshot, Instant::now());
         }
         let (disk_backoff, disk_backoff_until) = (MIN_DISK_BACKOFF, Instant::now());
         Self {

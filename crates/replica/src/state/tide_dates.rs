@@ -28,7 +28,8 @@ impl TideDates {
     /// A tide that was cut before `time_ms`, or 0 if that time is too old.
     pub fn tide_before(&self, time_ms: Timestamp) -> TideNo {
         let is_before = |date_s: u64| {
-            date_s.saturating_mul(1000) < time_ms.saturating_sub(Tide::MAX_DATE_LAG_MS)
+            date_s > 0
+                && date_s.saturating_mul(1000) < time_ms.saturating_sub(Tide::MAX_DATE_LAG_MS)
         };
         self.0.iter().rfind(|it| is_before(it.1)).map_or(0, |it| it.0)
     }

@@ -170,6 +170,21 @@ fn bytes_that_are_damaged_on_their_way_are_fetched_again() {
     });
 }
 
+/// The random run `promotion` 5109000345 had two such downloads in a row.
+#[test]
+fn bytes_that_are_damaged_on_their_way_raise_no_alarm() {
+    for quorum in [false, true] {
+        run_scenario(Plan { quorum, ..short_timers() }, async |world| {
+            world.set_fault_rates(FaultRates { garbled: 0.05, ..FaultRates::default() });
+            let clients = Workload::default().start(world);
+            sleep(secs(20)).await;
+            drop(clients);
+            assert_eq!(world.alarms(), 0);
+            world.quiesce().await
+        });
+    }
+}
+
 /// Applies `harm` to the disk of a replica that holds every row. The replica must go on showing
 /// them all, and come to hold them all again.
 fn a_replica_recovers_from(harm: impl AsyncFn(&World, &Node) -> Result<(), Violation> + Sync) {

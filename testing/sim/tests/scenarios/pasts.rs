@@ -1,8 +1,12 @@
 //! What a write has seen, how long the tidemark waits for it, and when a strong write is refused.
 
+use tidemark_bucket::format::RecentDeletes;
 use tidemark_bucket::timing::MAX_WRITE_WAIT;
+use tidemark_crdt::Op;
 use tidemark_replica::{Error, Outcome, Pull};
-use tidemark_sim::{Node, PartialFault, Plan, Request, RequestKind, large_write};
+use tidemark_sim::{
+    Cut, Node, PartialFault, Plan, Request, RequestKind, Violation, World, large_write,
+};
 use tokio::time::{Instant, sleep};
 
 use crate::waiting_writes::{book, has_tag, status, tag, write_after};
@@ -192,7 +196,8 @@ fn no_clock_lets_a_strong_write_undo_a_delete_that_has_seen_a_later_tide() {
 #[test]
 fn a_write_with_a_dated_key_undoes_no_delete_that_came_while_it_was_delayed() {
     // The delete is in the own log, in a tide, and in a snapshot that has dropped its tombstone.
-    for (deleted_at, wait_s) in [(0, 0), (2, 2), (2, 40)] {
+    // In the last case its tide has also left the memory.
+    for (deleted_at, wait_s) in [(0, 0), (2, 2), (2, 40), (2, 400)] {
         for has_home in [true, false] {
             run_scenario(Plan::default(), async |world| {
                 all_ready(world).await?;
@@ -212,6 +217,93 @@ fn a_write_with_a_dated_key_undoes_no_delete_that_came_while_it_was_delayed() {
                 Ok(())
             });
         }
+    }
+}
+
+/// Ways in which Sydney's replica comes by a snapshot in place of the tides.
+#[derive(Clone, Copy, Debug)]
+enum Skip {
+    /// It is down meanwhile, and then has no disk.
+    NewReplica,
+    /// It restarts afterwards, from its local snapshot.
+    Restart,
+    /// It is cut off until the tides are swept.
+    Resync,
+}
+
+impl Skip {
+    const ALL: [Self; 3] = [Self::NewReplica, Self::Restart, Self::Resync];
+
+    /// Makes Sydney skip the tide in which US-East writes `ops`, 2.1 s from now.
+    async fn write(self, world: &World, ops: Vec<Op>) -> Result<(), Violation> {
+        let [us_east, _, sydney] = regions(world);
+        match self {
+            Self::NewReplica => sydney.kill(),
+            Self::Restart => {}
+            Self::Resync => sydney.cut_off(Cut::BLACK_HOLE),
+        }
+        write_after(world, 2100, us_east, ops).await;
+        sleep(secs(30)).await;
+        match self {
+            Self::NewReplica => {
+                sydney.wipe_disk();
+                sydney.start();
+            }
+            Self::Restart => sydney.restart(),
+            Self::Resync => sydney.reconnect(),
+        }
+        all_ready(world).await
+    }
+}
+
+#[test]
+fn a_delayed_write_undoes_no_delete_that_its_replica_has_only_in_a_snapshot() {
+    for skip in Skip::ALL {
+        run_scenario(short_timers(), async |world| {
+            all_ready(world).await?;
+            book(world, "S1").await;
+            let mut client = world.client();
+            let [deleted, new] = ["S1", "S2"].map(|name| {
+                world.keyed_write(&client, world.new_key(0, None), set(name, "late"), false)
+            });
+            skip.write(world, delete("S1")).await?;
+            let result = client.send(&world.replicas[2], &deleted).await.result;
+            assert_eq!(status(world, "S1").await, None, "{skip:?}: the row is back");
+            assert_eq!(result.unwrap_err().error, Error::RowDeleted(key("S1")));
+            client.forget();
+            client.send(&world.replicas[2], &new).await.result.unwrap();
+            world.quiesce().await
+        });
+    }
+}
+
+#[test]
+fn a_replica_that_has_missed_many_deletes_takes_a_delayed_write_only_if_its_rows_exist() {
+    for skip in Skip::ALL {
+        run_scenario(short_timers(), async |world| {
+            all_ready(world).await?;
+            let [us_east, _, sydney] = regions(world);
+            book(world, "A").await;
+            book(world, "kept").await;
+            let [deleted, new, kept] = ["A", "new", "kept"].map(|name| {
+                world.keyed_write(&world.client(), world.new_key(0, None), set(name, "late"), false)
+            });
+            let others = (0..RecentDeletes::MAX_IN_MANIFEST).flat_map(|n| delete(&format!("S{n}")));
+            skip.write(world, others.chain(delete("A")).collect()).await?;
+            for (write, name) in [(&deleted, "A"), (&new, "new")] {
+                let failure = world.client().send(sydney, write).await.result.unwrap_err();
+                assert_eq!(failure.error, Error::MayBeDeleted(key(name)), "{skip:?}");
+                assert_eq!((failure.outcome, status(world, name).await), (Outcome::Refused, None));
+            }
+            world.client().send(sydney, &kept).await.result.unwrap();
+
+            // US-East has applied every tide.
+            let result = world.client().send(us_east, &deleted).await.result;
+            assert_eq!(result.unwrap_err().error, Error::RowDeleted(key("A")));
+            world.client().send(us_east, &new).await.result.unwrap();
+            assert!(world.client().send(sydney, &new).await.replayed);
+            world.quiesce().await
+        });
     }
 }
 

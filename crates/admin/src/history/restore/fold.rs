@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use futures::{TryStreamExt, stream};
-use tidemark_bucket::format::{RestorePlan, Run, TideHeader};
+use tidemark_bucket::format::{RecentDeletes, RestorePlan, Run, Tide, TideHeader};
 use tidemark_bucket::sst::TideInterval;
 use tidemark_lsm::{CompactionOptions, Tree};
 use tidemark_places::Places;
@@ -25,6 +25,8 @@ const MAX_CONCURRENT_RUNS: usize = 8;
 struct Batch {
     before: Arc<TideHeader>,
     tides: TideInterval,
+    /// Those of the tides that have rows.
+    with_rows: Vec<Tide>,
     last: Arc<TideHeader>,
 }
 
@@ -42,8 +44,10 @@ pub(super) async fn fold(
     let start = |batch| source.env().spawn(fold_run(into.clone(), epoch, batch));
     let concurrency = threads.div_ceil(THREADS_PER_RUN).clamp(1, MAX_CONCURRENT_RUNS);
     let mut runs = Box::pin(batches.map_ok(start).try_buffered(concurrency));
-    while let Some((run, header)) = runs.try_next().await? {
+    while let Some((run, deletes, header)) = runs.try_next().await? {
         folded_tides.fetch_add(run.span.upto - run.span.after, Relaxed);
+        plan.manifest.recent_deletes.append(&deletes, run.span.after);
+        plan.manifest.recent_deletes.trim(RecentDeletes::MAX_IN_MANIFEST, &header);
         plan.manifest.runs.push(run);
         plan.manifest.header = header;
         into.home().put(RestorePlan::KEY, plan.encode()).await?;
@@ -55,24 +59,30 @@ type Position = (Tides, Arc<TideHeader>);
 
 async fn next_batch((mut source, before): Position) -> Result<Option<(Batch, Position)>> {
     let (mut tides, mut last, mut size) = (TideInterval::after(before.tide), before.clone(), 0);
+    let mut with_rows = Vec::new();
     while size < MAX_RUN_BYTES
         && tides.layers().len() < MAX_RUN_TIDES
         && let Some(tide) = source.next().await?
     {
         size += tide.rows.as_ref().map_or(0, |rows| rows.object().len() as u64);
         tides.push_after_empty(&tide);
-        last = tide.header;
+        last = tide.header.clone();
+        with_rows.extend(tide.rows.is_some().then_some(tide));
     }
     Ok((last.tide > before.tide)
-        .then(|| (Batch { before, tides, last: last.clone() }, (source, last))))
+        .then(|| (Batch { before, tides, with_rows, last: last.clone() }, (source, last))))
 }
 
-async fn fold_run(into: Places, epoch: u64, batch: Batch) -> Result<(Run, Arc<TideHeader>), Error> {
+async fn fold_run(
+    into: Places,
+    epoch: u64,
+    batch: Batch,
+) -> Result<(Run, RecentDeletes, Arc<TideHeader>), Error> {
     let options = CompactionOptions { jobs: THREADS_PER_RUN, ..CompactionOptions::COMPACTOR };
     // A tree without runs has nothing to merge, so its first change is the fold.
     let mut tree = Tree::new(into, epoch, batch.before, Vec::new(), options);
     tree.fold(batch.tides, batch.last.clone());
     tree.changed().await?;
     let [run] = tree.runs() else { unreachable!("a fold makes one run") };
-    Ok((run.clone(), batch.last))
+    Ok((run.clone(), RecentDeletes::of_tides(&batch.with_rows), batch.last))
 }

@@ -239,6 +239,7 @@ fn first_manifest(folded: &Manifest, original: &Manifest, target: &Bucket) -> Ma
     });
     // It is no place for an import, which would delete these files.
     (new.epoch, new.opened, new.runs) = (folded.epoch, true, folded.runs.clone());
+    new.recent_deletes = folded.recent_deletes.clone();
     tidemark_history::rules::set_window(&mut new.history, original.history.window, now_ms(target));
     new
 }

@@ -39,6 +39,7 @@ pub async fn begin(
     })?;
     let Manifest { header, runs, .. } = &*moment.base;
     let mut manifest = pin::contents(original, header.clone(), runs.clone(), Vec::new());
+    manifest.recent_deletes = moment.base.recent_deletes.clone();
     manifest.database = Nonce(target.env().random());
     let plan =
         RestorePlan { source: original.database, at: at.into(), tide: moment.tide, manifest };
@@ -70,6 +71,7 @@ pub fn continue_from(plan: &mut RestorePlan, original: &Manifest, moment: &Momen
 pub fn restart(plan: &mut RestorePlan, moment: &Moment) {
     plan.manifest.header = moment.base.header.clone();
     plan.manifest.runs = moment.base.runs.clone();
+    plan.manifest.recent_deletes = moment.base.recent_deletes.clone();
 }
 
 fn other_restore() -> Error {

@@ -1,33 +1,11 @@
 //! What came in the tides while a write was waiting, or since the read from which it was computed.
 
 use tidemark_bucket::sst::KeyHash;
-use tidemark_crdt::{Delete, ElementRange, Past, RowKey, TideNo, Tombstone, Write, changed_rows};
+use tidemark_crdt::{Delete, ElementRange, Past, RowKey, TideNo, Write, changed_rows};
 
 use super::Layers;
 
 impl Layers {
-    /// Notes the rows that the tide which was just added deletes.
-    pub fn note_deleted(&mut self, mut rows: Vec<KeyHash>) {
-        if let Some(tide) = self.tides.back_mut().filter(|_| !rows.is_empty()) {
-            rows.sort_unstable();
-            tide.deleted = rows.into();
-        }
-    }
-
-    /// The tombstones of the row `key` in those tides after `after` that are in memory, newest first.
-    pub fn recent_tombstones(
-        &self,
-        key: &RowKey,
-        after: TideNo,
-    ) -> impl Iterator<Item = Tombstone> {
-        let (bytes, hash) = (key.as_bytes(), KeyHash::of(key.as_bytes()));
-        let tides = self.tides.iter().rev().take_while(move |it| it.number > after);
-        tides.filter(move |it| it.deleted.binary_search(&hash).is_ok()).filter_map(move |it| {
-            let block = it.sst.resident_block_of(key)?;
-            block.tombstones(|other| other == bytes).pop().map(|(_, tombstone)| tombstone)
-        })
-    }
-
     /// Whether the tides after `since` are known to have no write to the row `key`.
     pub fn is_unchanged_since(&self, key: &RowKey, since: TideNo) -> bool {
         let hash = KeyHash::of(key.as_bytes());

@@ -1,6 +1,6 @@
-"""A delayed write with a dated key brings back a row, at a replica that started after the delete.
+"""A delayed write with a dated key must not bring back a row, at a replica that started later.
 
-Only tides in memory are searched for the delete (rule W10). CONTROL=1 starts the replica before."""
+The replica finds the delete in the manifest (rule W10a). CONTROL=1 starts the replica before."""
 
 import time
 
