@@ -1757,3 +1757,11 @@ This has had no second reader yet.
 | `a_quorum_survives_each_fault_that_it_promises_to` | Seed 47 passed, and now [misses a deadline](rare-failures.md#seed-47-of-quorum-after-the-work-on-speed). One fix was tried, and was not enough. That violation has moved to an expected failure. | **Weaker,** and against the rule that the system is to be fixed. Any other violation of that seed still fails the test. |
 | `one_token_takes_the_memory_for_waiting_writes` | It is unchanged, but counts as an open bug again. Side by side on a busy machine it failed 2 of 24 runs, and 8 of 24 on `79223a66`. The other token is refused because of the backlog, which all tokens share. | **Weaker:** its failure no longer fails CI. |
 | `slow_links_leave_a_region_far_behind` | The same. It failed 2 of 26 runs, and 1 of 12 on `79223a66`. It failed 10 of 12 while a reader saved requests when only a far place had turned slow. | **Weaker,** in the same way |
+
+## Delayed writes, and the two swaps of an upgrade
+
+| Test | What differs | Strictness |
+|---|---|---|
+| `delayed_write_revives_a_row.py` | It was expected to fail, and must now pass. | Stricter |
+| `a_write_with_a_dated_key_undoes_no_delete_that_came_while_it_was_delayed` | It also waits for 400 s. | Stricter |
+| `upgrade_misses_a_place_that_still_counts.py`, case `killed` | It kills the command when that has changed the format, which is now at its second manifest. `upgrade_is_killed_beside_an_old_replica.py` kills it at the first. | The same |

@@ -11,9 +11,10 @@ One second is for the rounding of `BORN`, and one for the store's time, from whi
 | Read the rows' tombstones | The row cache and every merge drop a tombstone as soon as the tidemark passes it, which takes about a second under load. |
 | Search each tide in memory by its filter | A busy row is in every tide, so each resent write would decode a block of each under the lock. Resent writes come in bursts. |
 | Only for keys with a home | Behind a load balancer the libraries name none. |
-| **Keep the hashes of each tide's deleted rows** | Chosen. Only a tide that has deleted the row is decoded. |
+| Keep the hashes of each tide's deleted rows | Chosen at first. It forgot a delete with its tide, after 5 minutes at most, and at each restart. |
+| **List the deletes, also in the manifest** | [Chosen](#a-list-of-deletes). |
 
-**Cost.** No request and no wait. A write that arrives within 2 s of `BORN` compares two numbers. Each tide in memory takes 8 bytes more for each row that it deletes, which the budget does not count.
+**Cost.** No request and no wait. A write that arrives within 2 s of `BORN` compares two numbers.
 A program can now get `RowDeleted` from an ordinary write of a library. Before, that write would have started a new row.
 A client whose idea of the store's time is over a second behind can be refused for a delete that another session made just before. [That happened with right clocks](bugs/late_answer_dates_a_key_early.md).
 
@@ -40,3 +41,31 @@ Two cases have a fix, and stay known issues. One is the delete that has left the
 
 **A later look at the delete that has left the memory** built nothing. To refuse exactly the right writes, something must remember each deleted row for `remember`, and P6 allows that only for keyed deletes. A table of fixed size would refuse writes to rows that nobody has deleted, and a search of the history would read thousands of tides for one write.
 Receipts for keyed deletes would cover the libraries. They need the search in memory beside them, and a second hidden row for every row that a library deletes, and the script would still fail, since its delete has no key.
+
+## A list of deletes
+
+The earlier looks wanted an exact answer for a whole `remember`. That needs memory without a bound. But a replica may also say that it does not know, and let the client try another.
+
+Each replica lists every plain delete that it applies, in 40 bytes, and drops the oldest beyond 2% of `--memory`. The list keeps the highest tide and timestamp of what it has dropped, so it knows from when on it is complete.
+The manifest has the same list, with 256 entries. A start, a resync and `restore` go on from that. The local snapshot's manifest has one too, since it may be newer than the bucket's.
+
+| The list | The write |
+|---|---|
+| has such a delete | is refused for good, with `row_deleted` |
+| is complete, and has none | is taken |
+| is incomplete, and all the rows exist | is taken, since it brings none back |
+| is incomplete, and a row does not exist | is refused with `unavailable`, which leaves no receipt |
+
+| Option | Why not |
+|---|---|
+| Refuse whenever the key is older than the replica | After a plain restart, every write that was in flight and creates a row would fail, even in a database without deletes. |
+| Only the time of the last delete, in each header | One delete anywhere would fail those writes. |
+| That, and read the older tides when a write needs them | It is exact within `keep`. But a region that returns would read hundreds of tides at each replica, just when the store is busiest. |
+| Refuse with `row_deleted` in doubt | That is false for a new row, and final, although most other replicas could have saved the write. |
+
+**Cost.** No request, and no wait unless the list is incomplete. A manifest grows by up to about 5 kB while rows are deleted. A replica decodes each tombstone that it applies, and a fold decodes its newest tides with tombstones once more. None of that was timed.
+A write that creates a row can now fail where it was saved before: if it comes 2 s late, and more than 256 deletes lie between its first sending and the snapshot from which its replica began. If that holds for every replica, it needs a new key.
+
+**Left.** Format 4 listed no deletes, and its merges have dropped their tombstones. To doubt them all would refuse the writes that applications send again after an upgrade, which the runbook allows.
+
+**Tests.** `a_delayed_write_undoes_no_delete_that_its_replica_has_only_in_a_snapshot`, `a_replica_that_has_missed_many_deletes…`, and the scripts `delayed_write_revives_a_row` and `delayed_write_revives_a_restored_row`.

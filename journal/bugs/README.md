@@ -94,7 +94,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [delayed_load_refills_counters_at_zero](delayed_load_refills_counters_at_zero.md) | A delayed write of `load` refilled counters that were back at zero |
 | [delayed_promotion_stops_the_home_after_its_undo](delayed_promotion_stops_the_home_after_its_undo.md) | A delayed promotion stopped the database after its undo |
 | [delayed_seal_drops_later_writes](delayed_seal_drops_later_writes.md) | A seal that landed in a hole dropped every later write |
-| [delayed_write_revives_a_row](delayed_write_revives_a_row.md) | Partly open: a write that the network delays brings back a deleted row |
+| [delayed_write_revives_a_row](delayed_write_revives_a_row.md) | A write that the network delayed brought back a deleted row |
 | [delete_prefix_deletes_newer_rows](delete_prefix_deletes_newer_rows.md) | `delete --prefix` deleted rows that were saved after it began |
 | [delete_prefix_erases_a_write_at_its_own_replica](delete_prefix_erases_a_write_at_its_own_replica.md) | `delete --prefix` erased a write at its own replica |
 | [delete_prefix_fails_beside_writes](delete_prefix_fails_beside_writes.md) | `delete --prefix` stopped beside other writes |
@@ -154,6 +154,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [fresh_answer_lacks_old_write](fresh_answer_lacks_old_write.md) | An answer was fresh although nobody had gathered for seconds |
 | [frozen_socket_revives_rows](frozen_socket_revives_rows.md) | Writes that waited in a paused replica's sockets brought deleted rows back |
 | [gap_grows_unannounced_after_an_offer](gap_grows_unannounced_after_an_offer.md) | A gatherer was replaced because its gap grew during an offer |
+| [garbled_downloads_raise_an_alarm](garbled_downloads_raise_an_alarm.md) | Two garbled downloads in a row had an intact object reported as damaged |
 | [garbled_read_rolls_a_place_back](garbled_read_rolls_a_place_back.md) | Two garbled downloads made a process put an older manifest over a newer one |
 | [gateway_404_fools_strong_read](gateway_404_fools_strong_read.md) | A strong read missed a saved write while a gateway answered 404 |
 | [gateway_404_stops_processes](gateway_404_stops_processes.md) | Processes exited while one gateway answered 404 |

@@ -26,8 +26,15 @@ The first rule for a clock that was set back took any two early dates in a row, 
 An independent test of the fix found that the first answer's tide was applied before the second answer had confirmed the suspend. The waiting writes saw its delete, and brought the rows back.
 
 After one such `Date`, the replica now asks that place once more before it applies any tide (`pull/suspend.rs`). If no answer comes in a second, it believes the first. An answer that was already on its way refutes nothing.
-A mirror's dates do not count, so a tide from a mirror can still come first. When they did, a mirror's wrong clock got writes refused, in `failing_mirrors_change_no_answer_and_are_filled_again`. To refuse writes at the first `Date` was simpler, but every single wrong one would then cost writes.
+A mirror's dates do not count. When they did, a mirror's wrong clock got writes refused, in `failing_mirrors_change_no_answer_and_are_filled_again`. To refuse writes at the first `Date` was simpler, but every single wrong one would then cost writes.
 
 The tests are `only_a_later_request_refutes_a_suspend` and the scenario `no_write_is_stamped_on_top_of_the_first_tide_from_such_a_pause`. A single `Date` that is ahead now delays one tide by a round trip.
 
 That delay exposed another false suspend: two overtaken answers with the dates from before the store's clock was set back. Such answers are now ignored.
+
+## The delete came from a mirror
+
+A tide from the region's mirror could come before any answer of the home, and was applied at once. Now a mirror's `Date` that suggests a suspend makes the replica ask the home first, and the home's dates decide.
+If the home gives no answer in a second, the mirror is believed. So a mirror whose clock jumps ahead delays one tide by a round trip, and has writes refused only while the home is silent too.
+
+The test is `nor_is_one_if_a_mirror_brings_that_tide_before_the_home_has_answered`.

@@ -6,8 +6,20 @@
 
 **Fix.** The copies are made before the format changes too, and a place that still lacks one loses its mark, so that a compactor replaces it. If two places lack some, the command fails.
 
-**Left.** An old replica that is still running, against the runbook, can save a write between the first copies and the change of format. That has its third copy only once the command has ended.
-
 **Test.** `fixed/upgrade_misses_a_place_that_still_counts.py`.
 
 **Found by** reading.
+
+## An old replica that still runs
+
+Against the runbook, it could save a write between the first copies and the change of format. That had its third copy only once the command had ended.
+A script kills the command at its first swap, loses the segment in one place and takes the other down. An export then succeeded with wrong rows, and the script counted 88.
+
+**Fix.** A quorum's manifest is swapped twice. The first swap changes only the envelope's version and the compactor's name, so neither program starts. The fence and the copies follow, and then the swap that sets the feature.
+If the fence finds a lost object, the format changes all the same, since only the new `repair` can help.
+
+To fence before a single swap would leave the old program usable after an interruption. But a busy old gatherer can stay ahead of its seal for ever, and a standby can begin a new term behind it.
+
+**Cost.** One more swap. After an interruption, nothing runs until the command is repeated.
+
+**Test.** `fixed/upgrade_is_killed_beside_an_old_replica.py`.
