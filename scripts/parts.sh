@@ -13,10 +13,16 @@ build_folder() {
     if is_machine_small; then echo target; else echo "target/$1"; fi
 }
 
+# The report repeats the end of a part that ran beside others, since a long log is often cut.
+note_failure() {
+    [[ -z ${part_output:-} ]] || tail -n 40 "$part_output" | cut -c 1-400 >>"$parts/failed"
+    echo "FAILED: $1" | tee -a "$parts/failed"
+}
+
 part() {
     local began=$SECONDS
     echo "==> $*"
-    "$@" || echo "FAILED: $*" | tee -a "$parts/failed"
+    "$@" || note_failure "$*"
     echo "==> $* took $((SECONDS - began)) s"
 }
 
@@ -27,13 +33,13 @@ part_beside() {
         part "$@"
         return
     fi
-    local output
-    output=$(mktemp "$parts/XXXXXX")
+    local part_output
+    part_output=$(mktemp "$parts/XXXXXX")
     (
         # The shell makes background jobs ignore Ctrl-C.
         trap - INT
-        part "$@" >"$output" 2>&1
-        cat "$output"
+        part "$@" >"$part_output" 2>&1
+        cat "$part_output"
     ) &
 }
 
