@@ -1757,3 +1757,12 @@ This has had no second reader yet.
 | `a_quorum_survives_each_fault_that_it_promises_to` | Seed 47 passed, and now [misses a deadline](rare-failures.md#seed-47-of-quorum-after-the-work-on-speed). One fix was tried, and was not enough. That violation has moved to an expected failure. | **Weaker,** and against the rule that the system is to be fixed. Any other violation of that seed still fails the test. |
 | `one_token_takes_the_memory_for_waiting_writes` | It is unchanged, but counts as an open bug again. Side by side on a busy machine it failed 2 of 24 runs, and 8 of 24 on `79223a66`. The other token is refused because of the backlog, which all tokens share. | **Weaker:** its failure no longer fails CI. |
 | `slow_links_leave_a_region_far_behind` | The same. It failed 2 of 26 runs, and 1 of 12 on `79223a66`. It failed 10 of 12 while a reader saved requests when only a far place had turned slow. | **Weaker,** in the same way |
+
+## The short mixes
+
+`scripts/test-promises` failed in CI, and the cause was cut from the log. Sixteen mixes at once on ten cores showed two faults of the test itself, and [several of the product](unsteady-ci.md).
+
+| Test | What differs | Strictness |
+|---|---|---|
+| `short-mirrors`, `bad-mirrors` | The judge gave a starting replica 10 s, whatever the mirrors did. Since format 5 it must wait for a silent mirror, and the mix silences one for 9 s, so a run passed only by luck: one took 9.8 s. Now every other replica has `--allow-silent-mirror`, and keeps the old deadline. For the others it begins when the mirrors can be read, and they may exit at their start while a mirror denies access, as the manual says. | As strict for replicas that need not wait. The others are held to the manual. |
+| The forgeries of an old strong read, and of an old answer that is not stale | They took the first such read after 10 s. After a slow start that came before the first save, so the forged answer was right. They now take one 5 s after the first save. | The same |

@@ -62,6 +62,11 @@ def set_back(h, reads):
     [r.answer.update(version=first_version(h)) for r in reads]
 
 
+def read_that_must_show_writes(h, pull):
+    first_save = min(w.acked for w in h.writes.values())
+    return next(r for r in h.reads if r.pull == pull and r.t0 > first_save + 5)
+
+
 def during_cut(h, calls):
     """A replica that can still read is not stale, so only cuts of everything count."""
     cuts = [f for f in h.all["fault"] if f.kind == "cut" and not f.only]
@@ -409,12 +414,12 @@ def a_replica_goes_backward(h, lines):
 
 @forges("D6")
 def a_strong_read_is_old(h, lines):
-    set_back(h, [next(r for r in h.reads if r.pull == "strong" and r.t0 > 10)])
+    set_back(h, [read_that_must_show_writes(h, "strong")])
 
 
 @forges("D7")
 def an_old_answer_is_not_called_stale(h, lines):
-    set_back(h, [next(r for r in h.reads if r.pull == "recent" and r.t0 > 10)])
+    set_back(h, [read_that_must_show_writes(h, "recent")])
 
 
 @forges("U2")

@@ -308,10 +308,23 @@ def streams(j, h):
                 )
 
 
+def was_denied_a_mirror(h, crash):
+    """A starting process exits if a mirror denies it access, unless it is vouched for."""
+    start = max(s.t for s in h.lives.values() if s.node == crash.node and s.t < crash.t)
+    return (
+        crash.node not in (h.run.vouched or ())
+        and "AccessDenied" in crash.why
+        and "add --allow-silent-mirror" in crash.why
+        and not any(r.node == crash.node and start < r.t1 < crash.t for r in h.reads)
+        and any(f.what == {"denied": 1.0} for f in h.faults_on(None, start, crash.t))
+    )
+
+
 def processes(j, h):
     j.judged["L7"] += len(h.lives)
     for crash in h.all["crash"]:
-        j.broke("L7", f"{crash.node} at {crash.t:.1f}: {crash.why}")
+        if not was_denied_a_mirror(h, crash):
+            j.broke("L7", f"{crash.node} at {crash.t:.1f}: {crash.why}")
     for f in h.all["fault"]:
         if (
             f.kind != "term"

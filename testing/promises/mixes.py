@@ -43,6 +43,7 @@ class Mix:
     # Saved writes must be lost, so there is one round, and other checks.
     gives_up: bool = False
     places: int = 1  # with 3, London and Sydney have mirrors
+    vouches: bool = False  # every other replica may start while a mirror is silent
     quorum: bool = False  # the three places are a quorum
     conditions: bool = False  # clients also make conditional writes
     snapshots: bool = False  # an operator takes snapshots, and reads them out
@@ -791,7 +792,13 @@ async def one_wrong_clock(run, c, dice):
 COLD_READERS = ("all", "least", "least", "auto", "tiny", "tiny", "small", "all", "all")
 
 
-@mix(places=3, sizes=COLD_READERS, sessions=60, settings=(SHORT, SHORT | {"keep": 0}, DEFAULT))
+@mix(
+    places=3,
+    vouches=True,
+    sizes=COLD_READERS,
+    sessions=60,
+    settings=(SHORT, SHORT | {"keep": 0}, DEFAULT),
+)
 async def bad_mirrors(run, c, dice):
     """Mirrors are slow, throttled, down, emptied, rolled back or cut off, while nodes restart."""
 

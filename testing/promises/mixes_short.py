@@ -79,7 +79,7 @@ async def short_keyed(run, c, dice):
     await short(run, c, dice)
 
 
-@mix(**SMALL, places=3)
+@mix(**SMALL, places=3, vouches=True)
 async def short_mirrors(run, c, dice):
     """As `short`, while the mirrors fail too."""
 

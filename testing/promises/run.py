@@ -76,6 +76,7 @@ class Run:
 
     async def set_up(self):
         c, mix = self.cluster, self.mix
+        vouched = [f"r{n}" for n in range(0, len(mix.sizes), 2) if mix.vouches]
         self.record.add(
             "run",
             mix=self.name,
@@ -87,6 +88,7 @@ class Run:
             expire=mix.expire,
             places=mix.places,
             quorum=mix.quorum,
+            vouched=vouched,
             history=mix.history,
             flags=c.flags,
             gives_up=mix.gives_up,
@@ -133,6 +135,8 @@ class Run:
         ]
         for node, size in zip(c.replicas, mix.sizes, strict=True):
             node.command += [rows.INDEX_FLAG] * (mix.queries and size == "all")
+            if node.name in vouched:
+                node.command += [f"--allow-silent-mirror={it}" for it in c.mirrors]
         for node in c.compactors + c.replicas:
             c.start(node)
         self.load.spawn(c.supervise())
