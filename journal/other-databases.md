@@ -1,4 +1,4 @@
-# The sources of the README's comparison
+# The sources of the comparison with other databases
 
 No figure here was measured on the present build.
 
@@ -22,4 +22,4 @@ The figures are from one trial before format 4, side by side on three nodes, wit
 
 ## SlateDB
 
-[Its entry](slatedb.md) has the method and the runs. The README quotes the second comparison.
+[Its entry](slatedb.md) has the method and the runs. [The manual](../docs/comparison.md) quotes the second comparison.
