@@ -11,7 +11,7 @@ The second readings here are by someone who wrote neither form.
 
 | Test | What was loose | State |
 |---|---|---|
-| `backlog.rs` and the model of the send window, while they were new | The link of one voter was 8 MB a second, and every late refusal had to come at once. The model allowed 7.5 s. | The link is 16 MB a second in all layouts, four fifths must come at once, and the model allows 9 s. No second reading yet. |
+| `backlog.rs` and the model of the send window, while they were new | The link of one voter was 8 MB a second, and every late refusal had to come at once. The model allowed 7.5 s. | The link is 16 MB a second in all layouts, four fifths must come at once, and the model allows 9 s. [Second reading](#a-reading-of-all-that-had-none): **weaker** in the last two. |
 | The check of the promises in CI | No quorum | **Restored:** the mix `short-quorum` |
 | Its needless errors | They counted from 15 s after a fault. | **Restored** to the promised 10 s |
 | Its timers | Each gets 1 s more. | That stays, since they are timed from outside on a busy machine. `timers.rs` now holds B5, D7, L5 and L10 exactly in the simulator, whose oracle already held D14. W4 has no exact test. |
@@ -32,7 +32,7 @@ The second readings here are by someone who wrote neither form.
 | `rows_expire_while_every_process_keeps_failing` | 150 s for 60 | **Open:** `rows_expire_within_a_minute…` |
 | `commands_do_not_stall…` | It waited for the next compactor, and still failed 5 of 40 seeds. | **[Open](bugs/snapshot_is_made_twice_beside_a_slow_place.md).** The loose form is now looser: 22 s for every run, and 16 s for a third of them. Second reader: not as strict. Nothing that must pass holds 16 s any more, and the case of a destroyed place has no strict form at all. |
 | `a_command_that_is_interrupted_again…` | It failed 2 of 40 seeds. | The test was wrong: no interruption fell within the move. One now always does. The assertions are the same. Second reader: agreed. |
-| `a_reader_goes_around…` | The latency got 10 s more. | **Restored:** `a_reader_is_as_fast_as_before…` passes with its 200 seeds, and must now pass. Earlier, 3 of 60 runs were over the limit. The loose form failed now and then too, and has changed, with no second reader yet. Its baseline is the median of 60 writes, since that of 20 is noisy. After 503s it is **looser:** the reader must read nearby from 10 s on, and the 5 s are an expected failure. It sometimes needs 9 s, which is probably the usual memory of throttling, but is not traced. |
+| `a_reader_goes_around…` | The latency got 10 s more. | **Restored:** `a_reader_is_as_fast_as_before…` must now pass, on 24 seeds. Earlier, 3 of 60 runs were over the limit. The loose form failed now and then too, and has changed ([second reading](#a-reading-of-all-that-had-none)). Its baseline is the median of 60 writes, since that of 20 is noisy. After 503s it is **looser:** the reader must read nearby from 10 s on, and the 5 s are an expected failure. It sometimes needs 9 s, which is probably the usual memory of throttling, but is not traced. |
 | `any_moment_within_the_history…` | No moment with an ungathered write | **Restored.** Such a moment may lack only that write. |
 | The scripts of open bugs | They passed whether or not the bug showed. | **Restored,** but for `huge_backlog_is_gathered_too_slowly`. Each must show in one of ten tries. The second try at setting up stays: such a run has judged nothing. |
 | `takeover_is_late_after_failing_requests` | It never showed its bug. | Deleted. In 21 more runs, writes came back within 3.1 s. The issue is listed as having no test. Second reader: no check that could fail CI was lost, but it would serve better in `fixed` than deleted. |
@@ -1728,12 +1728,12 @@ Second reader: the first row is stricter, and nothing else in those tests has ch
 
 ## Three late takeovers
 
-This has had no second reader yet.
-
 | Test | Why | Strictness |
 |---|---|---|
 | `…while_two_places_keep_losing_their_votes` | The cause is fixed. | Its seed is back among its siblings, which must all pass. |
 | `…after_a_handover_meets_a_replacement` and `every_gatherer_that_dies_after_a_slow_download…` | They no longer fail since the timing has changed. **Neither cause is fixed.** The first showed in none of 24 seeds, and the second in none of 48. | Their seeds are back among their siblings, and must pass. The known issues stay, and have no test that shows them. |
+
+Second reader: stricter. Only exceptions were removed, and no limit, seed or workload differs. Sydney's case of seed 2 runs again.
 
 ## Two expected failures of a quorum's reader
 
@@ -1748,8 +1748,6 @@ Second reader: both are stricter, with the same limits. The second runs 24 seeds
 
 ## After those second readings
 
-This has had no second reader yet.
-
 | Test | What differs | Strictness |
 |---|---|---|
 | `checked_delete_erases_a_waiting_conditional_write` | A race counts only if the delete or the write was saved. | Stricter |
@@ -1757,3 +1755,27 @@ This has had no second reader yet.
 | `a_quorum_survives_each_fault_that_it_promises_to` | Seed 47 passed, and now [misses a deadline](rare-failures.md#seed-47-of-quorum-after-the-work-on-speed). One fix was tried, and was not enough. That violation has moved to an expected failure. | **Weaker,** and against the rule that the system is to be fixed. Any other violation of that seed still fails the test. |
 | `one_token_takes_the_memory_for_waiting_writes` | It is unchanged, but counts as an open bug again. Side by side on a busy machine it failed 2 of 24 runs, and 8 of 24 on `79223a66`. The other token is refused because of the backlog, which all tokens share. | **Weaker:** its failure no longer fails CI. |
 | `slow_links_leave_a_region_far_behind` | The same. It failed 2 of 26 runs, and 1 of 12 on `79223a66`. It failed 10 of 12 while a reader saved requests when only a far place had turned slow. | **Weaker,** in the same way |
+
+Second reader: the first two are stricter. The last three are **weaker,** and none of those tests was wrong.
+
+- A run ends at its first violation. So seed 47 no longer has its rows compared at the end, and a later loss in it would pass.
+- The two scripts get one try, and may either show or pass. So they can fail CI only by crashing, and the regression of 10 runs in 12 would now go unnoticed.
+
+## A reading of all that had none
+
+The reader wrote none of these. It read each test as it is at `290b88bb`, with its changes, and ran none. The first five are the timing tests that were looser in the last release.
+
+| Test | Verdict |
+|---|---|
+| `rows_expire_while_every_process_keeps_failing` | **Weaker:** 150 s where 60 are promised. The same scenario with 60 s is an expected failure. |
+| `commands_do_not_stall…` | **Weaker:** 22 s and 17 s for 16, which no promise sets. Each case has an expected failure with 16 s. |
+| `a_reader_goes_around…` | As strict for four of its five faults. A baseline of 60 writes moves no limit. **Weaker** after 503s, by 5 s, and the strict form is an expected failure. |
+| `…while_a_far_gatherer_gets_few_writes` | **Weaker** than its siblings: 5% for 3%. The expected failure beside it allows none, so no test has the 3%. |
+| `client_skips_a_replica_that_has_just_recovered` | **Narrower,** as its last reader said. It reads at once, but only after a long pause. `…was_stale_before` has the short one, as an expected failure. |
+| `backlog.rs` | The faster link concerned only the mode with one voter, which is gone. **Weaker** otherwise: each of the last 500 refusals had 100 ms, and 99 of them now have no limit. The model's 9 s leave 1 s of the promised 10. It runs one seed. |
+| `a_vote_that_is_lost_after_its_promise_follows_its_twin` (not listed) | As strict. Its manifest now has the next generation, and the fault and the assertion are the same. |
+| `replicas_whose_start_makes_the_store_throttle…` | Stricter: 100 seeds must pass, and the smaller store keeps an expected failure. |
+| `wrong_clocks_leave_writes_in_order…`, `a_compactor_with_a_slow_download…` | Restored. No seed is left out. |
+| `wrong_clock_lets_half_a_write_win.py` | Its scenario is stricter: it must pass, in four ways of seeing a write. It leaves the second register to the oracle. |
+| `revert_leaves_a_new_counter_at_zero.py` | Stricter. The test of `revert` adds two counters, and demands an export equal to the earlier one. |
+| `delayed_write_revives_a_row.py`, and the two scripts that went with it | No check that had to pass was lost. But no script now shows a delayed write without a dated key, or a suspend. Both can still bring a row back. |
