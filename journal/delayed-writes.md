@@ -64,8 +64,8 @@ The manifest has the same list, with 256 entries. A start, a resync and `restore
 | Refuse with `row_deleted` in doubt | That is false for a new row, and final, although most other replicas could have saved the write. |
 
 **Cost.** No request, and no wait unless the list is incomplete. A manifest grows by up to about 5 kB while rows are deleted. A replica decodes each tombstone that it applies, and a fold decodes its newest tides with tombstones once more. None of that was timed.
-A write that creates a row can now fail where it was saved before: if it comes 2 s late, and more than 256 deletes lie between its first sending and the snapshot from which its replica began. If that holds for every replica, it needs a new key.
+A write that creates a row can now fail where it was saved before: if it comes 2 s late, and more than 256 deletes lie between its first sending and the snapshot from which its replica began. If that holds for every replica, the client must read first, and send that token with it.
 
-**Left.** Format 4 listed no deletes, and its merges have dropped their tombstones. To doubt them all would refuse the writes that applications send again after an upgrade, which the runbook allows.
+**Left.** Format 4 listed no deletes, and its merges have dropped their tombstones. To doubt them all would refuse the writes that applications send again after an upgrade, which the runbook allows. A second reader agreed, so that is among the limits.
 
 **Tests.** `a_delayed_write_undoes_no_delete_that_its_replica_has_only_in_a_snapshot`, `a_replica_that_has_missed_many_deletes…`, and the scripts `delayed_write_revives_a_row` and `delayed_write_revives_a_restored_row`.

@@ -34,7 +34,8 @@ pub enum Error {
     /// The write was delayed, and the replica's list of deletes does not reach back to its first sending.
     #[error(
         "the row {0:?} does not exist, and this replica cannot tell whether it was deleted after \
-         the time in the idempotency key; use a replica that has run for longer"
+         the time in the idempotency key; use another replica, or read the row and send the write \
+         again with that session token"
     )]
     MayBeDeleted(RowKey),
     /// A condition of the write was false.

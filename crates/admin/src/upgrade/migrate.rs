@@ -23,8 +23,9 @@ use crate::{Error, Result};
 
 /// How often the check of the tides follows a log that has grown meanwhile.
 const MAX_CHASES: usize = 2;
-/// Stands for the compactor in a manifest that neither old nor new processes accept.
-const UPGRADER: &str = "upgrade";
+/// Stands for the compactor in a manifest that neither old nor new processes accept. No `--name`
+/// can have a NUL.
+const UPGRADER: &str = "\0upgrade";
 
 /// The database's format, if that is an earlier one. From now on `places` are read even so.
 pub async fn earlier_format(places: &Places) -> Result<Option<u8>> {

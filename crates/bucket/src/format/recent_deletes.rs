@@ -104,6 +104,7 @@ impl RecentDeletes {
         let horizon_ms = header.keys.horizon.saturating_mul(1000);
         let expired = self.listed.iter().take_while(|it| it.timestamp < horizon_ms).count();
         self.keep_newest(max.min(self.listed.len() - expired));
+        self.listed.shrink_to(2 * max);
 
         // Otherwise a time from wrong clocks would have writes refused until it comes.
         let clocks = &header.clocks;

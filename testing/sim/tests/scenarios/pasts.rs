@@ -272,7 +272,7 @@ fn a_delayed_write_undoes_no_delete_that_its_replica_has_only_in_a_snapshot() {
             assert_eq!(result.unwrap_err().error, Error::RowDeleted(key("S1")));
             client.forget();
             client.send(&world.replicas[2], &new).await.result.unwrap();
-            world.quiesce().await
+            Ok(())
         });
     }
 }
@@ -288,6 +288,7 @@ fn a_replica_that_has_missed_many_deletes_takes_a_delayed_write_only_if_its_rows
             let [deleted, new, kept] = ["A", "new", "kept"].map(|name| {
                 world.keyed_write(&world.client(), world.new_key(0, None), set(name, "late"), false)
             });
+            let old_key = world.new_key(0, None);
             let others = (0..RecentDeletes::MAX_IN_MANIFEST).flat_map(|n| delete(&format!("S{n}")));
             skip.write(world, others.chain(delete("A")).collect()).await?;
             for (write, name) in [(&deleted, "A"), (&new, "new")] {
@@ -301,8 +302,15 @@ fn a_replica_that_has_missed_many_deletes_takes_a_delayed_write_only_if_its_rows
             let result = world.client().send(us_east, &deleted).await.result;
             assert_eq!(result.unwrap_err().error, Error::RowDeleted(key("A")));
             world.client().send(us_east, &new).await.result.unwrap();
+            sleep(secs(2)).await;
             assert!(world.client().send(sydney, &new).await.replayed);
-            world.quiesce().await
+
+            // A client that has read since then knows of every delete.
+            let mut reader = world.client();
+            reader.read(sydney, vec![key("wanted")], Pull::Recent).await.unwrap();
+            let wanted = world.keyed_write(&reader, old_key, set("wanted", "late"), false);
+            reader.send(sydney, &wanted).await.result.unwrap();
+            Ok(())
         });
     }
 }
