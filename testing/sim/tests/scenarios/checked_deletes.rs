@@ -91,6 +91,31 @@ fn a_checked_delete_erases_no_update_of_a_row_that_it_does_not_test() {
     });
 }
 
+/// After that change no update waits for the first intent. Some are on their way when it has spread.
+#[test]
+fn a_checked_delete_announces_itself_again_after_a_change_of_its_row() {
+    run_scenario(Plan::default(), async |world| {
+        all_ready(world).await?;
+        let [us_east, _, sydney] = regions(world);
+        let names = Vec::from_iter((0..120).map(|it| format!("L{it}")));
+        let names = Vec::from_iter(names.iter().map(String::as_str));
+        let since = book(world, &names).await;
+        let deletes = names.chunks(2).map(|it| checked_delete(world, us_east, it, since));
+        let change = async {
+            sleep(millis(10)).await;
+            let ops = names.chunks(2).flat_map(|it| set(it[1], "moved")).collect();
+            world.client().write(us_east, ops).await.unwrap();
+        };
+        let updates = names.chunks(2).zip(0..).map(async |(it, number)| {
+            sleep(millis(300 + 25 * number)).await;
+            world.client().update(sydney, set(it[1], "updated")).await.is_ok()
+        });
+        let (deleted, (), updated) = futures::join!(join_all(deletes), change, join_all(updates));
+        assert!(deleted.iter().any(Result::is_ok) && updated.contains(&true));
+        Ok(())
+    });
+}
+
 #[test]
 fn a_checked_delete_erases_no_update_while_processes_fail() {
     run_scenario(short_timers(), async |world| {
