@@ -305,6 +305,27 @@ fn a_log_does_not_end_at_a_damaged_segment_while_its_other_place_is_silent() {
     });
 }
 
+/// A strong read has the gatherer look for the log's end at once.
+#[test]
+fn nor_does_a_strong_read_pass_such_a_segment() {
+    run_scenario(quorum(), async |world| {
+        settle(world).await?;
+        let at = save_out_of_the_gatherers_sight(world).await;
+        world.bucket(London).lose(ObjectKey::Segment(at.next()));
+        world.bucket(London).damage(ObjectKey::Segment(at), Damage::FlippedBit);
+        world.bucket(Sydney).link().cut_off(Cut::BLACK_HOLE);
+        world.compactors[0].resume();
+        let mut client = world.client();
+        client.timeout = secs(20);
+        client.read(&world.replicas[0], vec![key("a")], Pull::Strong).await.unwrap_err();
+        assert!(!world.newest_tide().vector.is_retired(at.log));
+        world.bucket(Sydney).heal();
+        let read = client.read(&world.replicas[0], vec![key("a")], Pull::Strong).await;
+        assert!(read.unwrap().value[0].is_some());
+        Ok(())
+    });
+}
+
 #[test]
 fn a_log_ends_at_a_damaged_empty_carrier_while_its_other_place_is_silent() {
     run_scenario(quorum(), async |world| {
