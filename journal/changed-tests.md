@@ -1788,3 +1788,7 @@ The reader wrote none of these. It read each test as it is at `290b88bb`, with i
 |---|---|---|
 | `short-mirrors`, `bad-mirrors` | The judge gave a starting replica 10 s, whatever the mirrors did. Since format 5 it must wait for a silent mirror, and the mix silences one for 9 s, so a run passed only by luck: one took 9.8 s. Now every other replica has `--allow-silent-mirror`, and keeps the old deadline. For the others it begins when the mirrors can be read, and they may exit at their start while a mirror denies access, as the manual says. | As strict for replicas that need not wait. The others are held to the manual. |
 | The forgeries of an old strong read, and of an old answer that is not stale | They took the first such read after 10 s. After a slow start that came before the first save, so the forged answer was right. They now take one 5 s after the first save. | The same |
+
+Second reader: the forgeries are as strict, and so is the excuse for an exit, which needs the message, the fault and no answer before it. The old judge did contradict the manual, and replicas with the flag keep its deadline.
+For the others it is **looser than the manual.** One excuse runs from the start to the end of the last fault of any mirror before the first answer, so it covers the healthy time between faults.
+A mirror that is only slow, emptied, or cut off from another region counts too. So a replica without the flag that is slow to start is caught only after the mirrors' last fault. Its answers are judged as before.
