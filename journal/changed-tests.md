@@ -1792,3 +1792,5 @@ The reader wrote none of these. It read each test as it is at `290b88bb`, with i
 Second reader: the forgeries are as strict, and so is the excuse for an exit, which needs the message, the fault and no answer before it. The old judge did contradict the manual, and replicas with the flag keep its deadline.
 For the others it is **looser than the manual.** One excuse runs from the start to the end of the last fault of any mirror before the first answer, so it covers the healthy time between faults.
 A mirror that is only slow, emptied, or cut off from another region counts too. So a replica without the flag that is slow to start is caught only after the mirrors' last fault. Its answers are judged as before.
+
+After that reading, the excuse ends at the first 3 s in which neither a mirror nor the replica has a fault, and an emptied mirror gives none. The five runs that the old judge had failed still pass.
