@@ -232,6 +232,7 @@ These stay, because they show why a design was given up.
 | [checks-of-ranks-and-queries](checks-of-ranks-and-queries.md) | An independent test of ranks, sums, live queries and checked deletes. |
 | [reviews](reviews.md) | Defects found by reading the code. |
 | [changed-tests](changed-tests.md) | Each fault test that was changed, and whether it is still as strict. |
+| [reading-the-manual](reading-the-manual.md) | Where a newcomer was lost in the manual, and what was rewritten. |
 
 ### Measurements
 
