@@ -33,7 +33,9 @@ def send(row):
     return b.api("POST", "/v1/write", {"ops": [op("incr", row, "n", by=1)]}, headers=key)[0]
 
 
-answers = [until(lambda row=row: (it := send(row)) < 500 and it, 30) for row in ("early", "late", "new")]
+answers = [
+    until(lambda row=row: (it := send(row)) < 500 and it, 30) for row in ("early", "late", "new")
+]
 shown = strong_rows(b)
 premise(shown is not None, "a strong read")
 verdict(answers != [409, 409, 200] or shown != {"kept", "new"}, f"{answers}, and the rows {shown}")
