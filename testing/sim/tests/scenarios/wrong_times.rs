@@ -315,7 +315,9 @@ fn nor_is_one_if_a_mirror_brings_that_tide_before_the_home_has_answered() {
             world.compactors.iter().for_each(Node::resume);
             sleep(millis(500)).await;
             sydney.resume();
-            while sydney.replica_status().unwrap().tide <= before {
+            // The refusals begin no later than that tide is applied. They may also have ended by then.
+            while let Some(status) = sydney.replica_status().filter(|it| it.ready) {
+                assert!(status.tide <= before, "a write would see the tide");
                 sleep(millis(1)).await;
             }
             let result = world.client().write(sydney, set("S1", "late")).await;
