@@ -37,7 +37,7 @@ But the snapshot then grew with the deletes of the last hour, also where no clie
 To record only keyed deletes would keep P6 and cover the libraries, beside the search in memory. To refuse every late write to an absent row would fail those that create one.
 
 **Second reading.** The first three arguments hold, and those cases are now limits in [the promises](../docs/promises.md#a-write-that-was-delayed). A finer time in the key would narrow the 2 s, but clocks always leave a window.
-Two cases have a fix, and stay known issues. One is the delete that has left the memory. The other is a delete that a mirror brings just after a suspend: the replica could ask the home first, as it does after one such `Date`.
+Two cases have a fix, and stay known issues. One is the delete that has left the memory. The other is a delete that a mirror brings just after a suspend: the replica could ask the home first, as it does after one such `Date`. [It turned out to do so already](bugs/suspend_that_stops_both_clocks.md#a-tide-from-a-mirror).
 
 **A later look at the delete that has left the memory** built nothing. To refuse exactly the right writes, something must remember each deleted row for `remember`, and P6 allows that only for keyed deletes. A table of fixed size would refuse writes to rows that nobody has deleted, and a search of the history would read thousands of tides for one write.
 Receipts for keyed deletes would cover the libraries. They need the search in memory beside them, and a second hidden row for every row that a library deletes, and the script would still fail, since its delete has no key.

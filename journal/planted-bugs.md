@@ -567,3 +567,20 @@ These notes are on the run at `adef7ef8`:
 | `adopt_over_seal` | `quorum_seals::a_standby_that_adopts_a_tide_too_late_leaves_the_seals_of_the_winner` |
 | `newest_by_generation` | `quorum::register::tests::a_later_generation_that_was_never_chosen_does_not_undo_a_takeover` |
 | `heal_any_seal` | `quorum_seals::the_sweeper_puts_no_seal_over_a_saved_write_that_has_no_twin` |
+| `small_steps_are_followed` | `expiry::the_only_correct_clock_outlasts_its_log_while_all_others_step_ahead` |
+| `stuck_reader_leaves_no_signal` | `rollbacks::all_of_a_large_fleet_stops_after_a_rollback_that_comes_as_soon_as_a_write_is_gathered` |
+| `delete_without_intent` | `checked_deletes::of_a_checked_delete_and_an_update_of_its_row_exactly_one_is_saved` |
+| `intent_awaits_no_floor` | `checked_deletes::of_a_checked_delete_and_an_update_of_its_row_exactly_one_is_saved` |
+| `update_ignores_intents` | `checked_deletes::of_a_checked_delete_and_an_update_of_its_row_exactly_one_is_saved` |
+| `intent_outlasts_a_change` | `checked_deletes::a_checked_delete_announces_itself_again_after_a_change_of_its_row` |
+| `damage_is_empty_carrier` | `quorum_segments::nor_does_a_strong_read_pass_such_a_segment` |
+| `delay_ignores_token` | `pasts::a_delayed_write_starts_a_new_row_if_the_delete_is_older_or_its_token_covers_it` |
+| `manifest_lists_no_deletes` | `pasts::a_delayed_write_undoes_no_delete_that_its_replica_has_only_in_a_snapshot` |
+| `resync_skips_deletes` | `pasts::a_delayed_write_undoes_no_delete_that_its_replica_has_only_in_a_snapshot` |
+| `local_snapshot_lists_no_deletes` | `pasts::a_delayed_write_undoes_no_delete_that_its_replica_has_only_in_a_snapshot` |
+| `forgotten_deletes_are_none` | `pasts::a_replica_that_has_missed_many_deletes_takes_a_delayed_write_only_if_its_rows_exist` |
+
+The last twelve rows were added later, each tried on chosen scenarios only. Two of them needed a new scenario:
+
+- **`damage_is_empty_carrier` escaped** the two scenarios that were meant for it, one of them in 24 seeds. Neither makes a strong read at such a log. The new one does, and fails in 6 of 6 seeds.
+- **`intent_outlasts_a_change`** failed only a scenario of random races. The new one fails in 12 of 12 seeds.

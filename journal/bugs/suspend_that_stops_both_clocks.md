@@ -32,9 +32,9 @@ The tests are `only_a_later_request_refutes_a_suspend` and the scenario `no_writ
 
 That delay exposed another false suspend: two overtaken answers with the dates from before the store's clock was set back. Such answers are now ignored.
 
-## The delete came from a mirror
+## A tide from a mirror
 
-A tide from the region's mirror could come before any answer of the home, and was applied at once. Now a mirror's `Date` that suggests a suspend makes the replica ask the home first, and the home's dates decide.
-If the home gives no answer in a second, the mirror is believed. So a mirror whose clock jumps ahead delays one tide by a round trip, and has writes refused only while the home is silent too.
+The known issues said that a mirror could bring the delete before the home had answered. That was wrong. A reader takes a tide from its mirror only once a HEAD at home has found it (rule M8).
+The home gives that answer after the tide was stored, so its `Date` is no earlier than that of a GET which brings the tide. The rule above then applies as it is.
 
-The test is `nor_is_one_if_a_mirror_brings_that_tide_before_the_home_has_answered`.
+A fix was built before this was noticed: a mirror's `Date` made the replica ask the home first. Its scenario passed without it too, so both were taken out again.

@@ -62,13 +62,6 @@ impl Bucket {
         self.shared.clock.iter().for_each(|it| it.missed_time().believe());
     }
 
-    /// The time that this place has shown as missed since the last call, even by a single answer.
-    pub fn take_suspected_time(&self) -> Option<Duration> {
-        let mut missed = self.shared.clock.as_ref()?.missed_time();
-        missed.believe();
-        Some(missed.take()).filter(|it| !it.is_zero())
-    }
-
     /// The clock by which this client tells the time. A store that is not reached by HTTP has none.
     pub(super) fn clock(&self) -> Option<&StoreClock> {
         let own = self.shared.clock.as_ref();

@@ -4,7 +4,7 @@
 use tidemark_bucket::ObjectKey;
 use tidemark_crdt::{Batch, CheckedOp, GATHERER_LOG, WriteKey};
 use tidemark_replica::{Error, Pull};
-use tidemark_sim::{Node, Plan, Region, Request, Workload, World};
+use tidemark_sim::{Node, Plan, Request, Workload, World};
 use tokio::time::sleep;
 
 use crate::{TEN_YEARS_MS, all_ready, key, millis, regions, run_scenario, secs, set};
@@ -290,37 +290,6 @@ fn no_write_is_stamped_on_top_of_the_first_tide_from_such_a_pause() {
                 sleep(millis(1)).await;
             }
             let result = world.client().write(us_east, set("S1", "late")).await;
-            assert_eq!(result.map_err(|failure| failure.error), Err(Error::NotReady));
-            Ok(())
-        });
-    }
-}
-
-#[test]
-fn nor_is_one_if_a_mirror_brings_that_tide_before_the_home_has_answered() {
-    // In the second case the home is too late to decide.
-    for home_delay_ms in [500, 3000] {
-        run_scenario(Plan { mirrors: true, ..Plan::default() }, async |world| {
-            let [.., sydney] = regions(world);
-            all_ready(world).await?;
-            let _clients = Workload::default().start(world);
-            sleep(secs(3)).await;
-            world.compactors.iter().for_each(Node::pause);
-            sleep(millis(400)).await;
-            sydney.pause();
-            sleep(millis(300)).await;
-            let before = world.newest_tide().tide;
-            Region::ALL.iter().for_each(|&region| world.bucket(region).skew_clock(60_000));
-            sydney.link_to(Region::UsEast).delay_answers(millis(home_delay_ms), |_| true);
-            world.compactors.iter().for_each(Node::resume);
-            sleep(millis(500)).await;
-            sydney.resume();
-            // The refusals begin no later than that tide is applied. They may also have ended by then.
-            while let Some(status) = sydney.replica_status().filter(|it| it.ready) {
-                assert!(status.tide <= before, "a write would see the tide");
-                sleep(millis(1)).await;
-            }
-            let result = world.client().write(sydney, set("S1", "late")).await;
             assert_eq!(result.map_err(|failure| failure.error), Err(Error::NotReady));
             Ok(())
         });
