@@ -1792,5 +1792,16 @@ The reader wrote none of these. It read each test as it is at `290b88bb`, with i
 Second reader: the forgeries are as strict, and so is the excuse for an exit, which needs the message, the fault and no answer before it. The old judge did contradict the manual, and replicas with the flag keep its deadline.
 For the others it is **looser than the manual.** One excuse runs from the start to the end of the last fault of any mirror before the first answer, so it covers the healthy time between faults.
 A mirror that is only slow, emptied, or cut off from another region counts too. So a replica without the flag that is slow to start is caught only after the mirrors' last fault. Its answers are judged as before.
+The excuse now ends after 3 s without a fault, and an emptied mirror no longer counts. The reader agrees with that.
 
 After that reading, the excuse ends at the first 3 s in which neither a mirror nor the replica has a fault, and an emptied mirror gives none. The five runs that the old judge had failed still pass.
+
+## Three errors of the judges
+
+An independent check met these with fresh seeds. The old judges contradicted the manual, and the records were judged again, with no new run. This has had no second reader yet.
+
+| Judge | What differs | Strictness |
+|---|---|---|
+| `row_deleted` (`upgrade` 71024, `wrong-clocks` 71047) | A dated key excused no refusal if the replica had already shown the delete. By rule W10 only the session's token counts, and now only that does. | Looser by that case, which is the rule's purpose. The same record is caught if the write is given a token that covers the delete. |
+| `shapes` and `forms` (`upgrade` 71023) | An old replica that wakes after the upgrade calls a new replica's token `invalid`, for half a second before it exits. That is now accepted, if a new process has answered that session before. | Looser for old processes only. The same record is caught if the error comes from a new process, or before the upgrade. |
+| `was_denied_a_mirror` | It raised an exception for a crash before the node's first start, as in the forgery of L7. | The same |

@@ -37,7 +37,7 @@ def shapes(j, h):
             ):
                 j.broke("D15", f"{name(view)} has {row} for {key}, which nobody changed")
     for call in h.all["read"] + h.copies + h.all["stream"]:
-        if call.status in (0, 200):
+        if call.status in (0, 200) or h.is_token_too_new(call):
             continue
         if told(call) == "corrupt" and h.all["loss"]:
             j.broke(
@@ -346,7 +346,7 @@ def row_deleted(j, h):
             for o in h.writes.values()
         )
         delayed = (w.key or "").startswith("tidemark:") and any(
-            h.why_seen([c], d) != "D12" and (h.wrong_clocks or h.run.wall + d.acked >= w.born + 2)
+            not h.token_covers(c, d) and (h.wrong_clocks or h.run.wall + d.acked >= w.born + 2)
             for c in w.copies
             if c.sent is not None and c.t0 < no.t1 and not w.if_exists
             for d in gone

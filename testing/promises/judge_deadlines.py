@@ -310,7 +310,8 @@ def streams(j, h):
 
 def was_denied_a_mirror(h, crash):
     """A starting process exits if a mirror denies it access, unless it is vouched for."""
-    start = max(s.t for s in h.lives.values() if s.node == crash.node and s.t < crash.t)
+    starts = [s.t for s in h.lives.values() if s.node == crash.node and s.t < crash.t]
+    start = max(starts, default=0)
     return (
         crash.node not in (h.run.vouched or ())
         and "AccessDenied" in crash.why

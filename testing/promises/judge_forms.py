@@ -16,7 +16,9 @@ MIN_CALLS = 100
 
 def forms(j, h):
     for call in h.all["read"] + h.copies:
-        if call.status not in (0, 200) and not (
+        if call.status in (0, 200) or h.is_token_too_new(call):
+            continue
+        if not (
             call.content_type == "application/problem+json"
             and call.answer.get("detail")
             and call.answer.get("code") in CODES.get(call.status, [])
