@@ -2,7 +2,8 @@
 //!
 //! A segment counts from any one place, and each segment names the places of the next. So a probe
 //! normally goes to one place, the nearest of those. It goes to all while that is not known or does
-//! not answer, and for a while after a segment was found elsewhere.
+//! not answer, and for a while after a segment was found elsewhere. If that place is silent, the probes
+//! wait for it as the search did. Otherwise they would never read the segment, and the log could not end.
 //!
 //! One place's 404 or seal decides nothing. The end of the log takes the answers of Q2 about two slots,
 //! since the second carries the first (rule X8).
@@ -56,6 +57,8 @@ struct Known {
     /// Probes go to every place until one finds the end of the log after this time. A false 404 would
     /// make a backlog seem new, and it would be read at the pace at which it was written.
     ask_all_until: Option<Instant>,
+    /// Probes of the slots before this one wait for a silent place, since it has had the last segment.
+    awaits_silent_before: Seq,
     /// For each place, how many probes in a row were late although it answers, and when the last was.
     late: [Option<(u32, Instant)>; 3],
     /// Whether this reader may have put a seal beside a segment, has fenced the owner, or must seal now.
@@ -74,7 +77,7 @@ impl QuorumSegments {
     /// The one place to which a probe should go now, unless it should go to all.
     fn expected_place(&self) -> Option<&Place> {
         let known = self.known.lock();
-        if known.ask_all_until.is_some() {
+        if known.ask_all_until.is_some() || known.newest.0 + 1 < known.awaits_silent_before {
             return None;
         }
         let is_avoided =
@@ -94,7 +97,7 @@ impl QuorumSegments {
     }
 
     async fn fetch_segment(&self, key: ObjectKey) -> Result<Option<Slot<Segment>>> {
-        let ask_all = async || match self.quorum.probe_slot(key).await? {
+        let ask_all = async || match self.probe_all(key).await? {
             Verdict::Entry(_, segment, _) => Ok(Some(Slot::Filled(segment))),
             Verdict::Free => {
                 self.note_end();
@@ -122,6 +125,19 @@ impl QuorumSegments {
             () = late => self.note_late(place, sent),
         }
         Box::pin(ask_all()).await
+    }
+
+    async fn probe_all(&self, key: ObjectKey) -> Result<Verdict<Segment>> {
+        let ObjectKey::Segment(Position { seq, .. }) = key else { panic!("{key} is no segment") };
+        if seq >= self.known.lock().awaits_silent_before {
+            return self.quorum.probe_slot(key).await;
+        }
+        let verdict = Box::pin(self.quorum.read_slot(key)).await?;
+        if !matches!(verdict, Verdict::Entry(..)) {
+            let before = &mut self.known.lock().awaits_silent_before;
+            *before = seq.min(*before);
+        }
+        Ok(verdict)
     }
 
     fn note_late(&self, place: &Place, sent: Instant) {
@@ -180,6 +196,9 @@ impl QuorumSegments {
     fn note_found_in(&self, index: Option<usize>) -> LogEnd {
         if self.expected_place().is_none_or(|expected| Some(expected.index()) != index) {
             self.known.lock().ask_all_until = Some(Instant::now() + ASK_ALL_FOR);
+        }
+        if index.is_some_and(|index| self.quorum.places()[index].is_silent(Kind::SegmentRead)) {
+            self.known.lock().awaits_silent_before = Seq::MAX;
         }
         LogEnd::Filled
     }

@@ -1,11 +1,18 @@
 //! A slot of a quorum in which some places have a seal, and another has the entry.
 
+use std::time::Duration;
+
 use tidemark_bucket::ObjectKey;
 use tidemark_crdt::{Op, Position};
+use tidemark_replica::Pull;
 use tidemark_sim::Region::{London, Sydney, UsEast};
-use tidemark_sim::{Cut, Level, Node, Region, Request, Violation, World, large_write, simulate};
+use tidemark_sim::{
+    Cut, Level, Node, PartialFault, Region, Request, RequestKind, Violation, World, large_write,
+    simulate,
+};
 use tokio::time::sleep;
 
+use crate::early_tides::fill_tides;
 use crate::quorum_losses::lose_both;
 use crate::quorum_segments::{holders, is_segment_put, quorum};
 use crate::quorum_tides::{self, leave_tide_in_sydney, no_tides, settle};
@@ -89,6 +96,66 @@ async fn seal_during_a_download(
     sleep(secs(10)).await;
     assert!(shows(world, &world.replicas[0], "a").await);
     Ok(())
+}
+
+/// Leaves the last segments of Sydney's replica in its own place alone, and kills it. Returns the first.
+async fn leave_segments_in_sydney(world: &World) -> Position {
+    let sydney = &regions(world)[2];
+    let (log, writing) = (sydney.home().unwrap(), fill_tides(world, sydney));
+    let no_segments = PartialFault::denying(RequestKind::Put, "logs/");
+    [UsEast, London].into_iter().for_each(|it| sydney.link_to(it).impair(no_segments));
+    sleep(secs(1)).await;
+    sydney.kill();
+    drop(writing);
+    let mut slots = (world.newest_tide().vector.logs[&log]..).map(|seq| Position { log, seq });
+    let first = slots.find(|&at| holders(world, at.next()).len() < 2).unwrap().next();
+    assert_eq!(holders(world, first), [Sydney]);
+    first
+}
+
+/// Drains and seals hear Sydney's place after this `fault`, and a reader's usual probes do not. A strong
+/// read must end within `limit`.
+fn end_log_beside_silent_sydney(limit: Duration, fault: fn(&World)) {
+    for has_seal in [false, true] {
+        run_scenario(quorum(), async |world| {
+            // No compactor replaces the place, or takes over.
+            world.compactors[0].kill();
+            sleep(secs(10)).await;
+            settle(world).await?;
+            fault(world);
+            sleep(secs(3)).await;
+            let first = leave_segments_in_sydney(world).await;
+            if has_seal {
+                world.seal_slot(ObjectKey::Segment(first));
+            }
+            let mut client = world.client();
+            client.timeout = limit;
+            client.read(&world.replicas[0], vec![key("a")], Pull::Strong).await.unwrap();
+            let is_retired = || world.newest_tide().vector.is_retired(first.log);
+            expect(world, secs(20), "the log is retired", is_retired).await
+        });
+    }
+}
+
+#[test]
+fn a_log_ends_although_only_an_unsound_place_has_its_last_segments() {
+    end_log_beside_silent_sydney(secs(10), |world| {
+        // The owner goes on writing there until a check tells it otherwise.
+        regions(world)[2].link_to(Sydney).lose_requests(
+            |it| matches!(it, Request::Get { key, .. } if matches!(key.original(), ObjectKey::Mark(_))),
+        );
+        let marks = ObjectKey::Mark(world.manifest().places.id()).with_twin();
+        marks.into_iter().for_each(|key| world.bucket(Sydney).lose(key));
+    });
+}
+
+#[test]
+fn a_log_ends_although_only_a_slow_place_has_its_last_segments() {
+    // Each step of the drain takes a slow round trip.
+    end_log_beside_silent_sydney(secs(25), |world| {
+        let slow = |it: &Node| it.link_to(Sydney).delay_answers(secs(1), |_| true);
+        world.replicas[..2].iter().for_each(slow);
+    });
 }
 
 #[test]
