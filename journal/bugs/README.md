@@ -132,6 +132,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [far_reader_waits_for_its_own_manifest](far_reader_waits_for_its_own_manifest.md) | A far reader waited for its own place to get a new term |
 | [far_replica_checks_its_disk_too_slowly](far_replica_checks_its_disk_too_slowly.md) | While LIST failed, a far replica spent 6 s checking its disk |
 | [far_replica_follows_a_takeover_late](far_replica_follows_a_takeover_late.md) | A far replica followed a takeover later than it had to |
+| [far_replica_is_not_ready_after_a_takeover](far_replica_is_not_ready_after_a_takeover.md) | A far replica refused writes for a moment after a takeover |
 | [far_replica_never_looks_ahead](far_replica_never_looks_ahead.md) | A far replica whose GETs all hit refused writes for seconds |
 | [far_replica_replays_too_long](far_replica_replays_too_long.md) | A far replica needed 16 s to read a minute of tides |
 | [far_replica_restores_a_tide_too_slowly](far_replica_restores_a_tide_too_slowly.md) | A far replica refused writes while it restored a damaged tide |
@@ -424,6 +425,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [second_rebuild_counts_key_twice](second_rebuild_counts_key_twice.md) | A second repair of the tides counted a keyed write twice |
 | [second_restore_counts_key_twice](second_restore_counts_key_twice.md) | A keyed write counted twice after a second restore |
 | [second_session_header_is_ignored](second_session_header_is_ignored.md) | A second session header was ignored |
+| [segment_in_a_silent_place_stalls_every_log](segment_in_a_silent_place_stalls_every_log.md) | A dead replica's last segments in a rolled back or slow place stopped a quorum for 90 s |
 | [session_goes_back_at_rebuilt_tide](session_goes_back_at_rebuilt_tide.md) | A session could go backward at a tide that `repair` had rebuilt |
 | [set_is_split_at_two_kinds_of_separator](set_is_split_at_two_kinds_of_separator.md) | A set was split at two kinds of separator |
 | [shared_download_hangs_a_reader](shared_download_hangs_a_reader.md) | A shared download hung the reader of a log |

@@ -24,6 +24,8 @@ pub(super) struct Health {
     pulled_at: Option<Instant>,
     /// The last such time that follows `current_at` with no gap over [`MAX_PULL_GAP`].
     followed_until: Option<Instant>,
+    /// When the first tide of a term last came soon after a pull.
+    new_term_at: Option<Instant>,
     started: Instant,
     last_tick: Instant,
     /// The wall clock at the last tick.
@@ -40,6 +42,7 @@ impl Health {
             current_at: None,
             pulled_at: None,
             followed_until: None,
+            new_term_at: None,
             started: now,
             last_tick: now,
             last_wall_ms: None,
@@ -51,6 +54,7 @@ impl Health {
     /// Records that the tides applied were all that existed at `current_at`, which must allow for
     /// [`Self::missed_by_timer`].
     pub fn record_pull(&mut self, current_at: Option<Instant>, pulled_at: Option<Instant>) {
+        self.new_term_at = self.new_term_at.filter(|_| self.missed.is_zero());
         let last = self.followed_until().max(current_at);
         let next = pulled_at.filter(|&at| last.is_some_and(|last| at - last <= MAX_PULL_GAP));
         self.followed_until = last.max(next);
@@ -74,8 +78,19 @@ impl Health {
 
     /// Whether the replica has looked for the next tide recently enough to take writes (rule W7).
     pub fn has_pulled_lately(&self, now: Instant) -> bool {
-        let pulled_at = self.current_at.max(self.pulled_at);
-        pulled_at.is_some_and(|at| now - at + self.missed <= MAX_AGE_FOR_WRITES)
+        self.is_recent(self.current_at.max(self.pulled_at).max(self.new_term_at), now)
+    }
+
+    /// Records the first tide of a term. A far replica then needs several round trips to read the term's
+    /// backlog and to verify a 404, so the tide gives it the time that a pull does.
+    pub fn record_new_term(&mut self, now: Instant) {
+        if self.is_recent(self.current_at.max(self.pulled_at), now) {
+            self.new_term_at = Some(now);
+        }
+    }
+
+    fn is_recent(&self, at: Option<Instant>, now: Instant) -> bool {
+        at.is_some_and(|at| now - at + self.missed <= MAX_AGE_FOR_WRITES)
     }
 
     /// Whether the bucket has stopped answering, given when it last answered a read. The time in
@@ -143,5 +158,19 @@ mod tests {
         assert_eq!(health.followed_until(), at(20));
         health.record_pull(at(41), at(42));
         assert_eq!(health.followed_until(), at(42));
+    }
+
+    #[test]
+    fn a_new_term_stands_in_for_a_pull_only_soon_after_one() {
+        let start = Instant::now();
+        let (mut health, at) = (Health::new(start), |s| start + Duration::from_secs(s));
+        health.record_pull(Some(at(0)), None);
+        [2, 4].into_iter().for_each(|second| health.record_new_term(at(second)));
+        assert!(health.has_pulled_lately(at(5)) && !health.has_pulled_lately(at(6)));
+        assert_eq!(health.followed_until(), Some(at(0)));
+
+        health.record_suspend(at(3), Duration::from_secs(60));
+        health.record_pull(None, None);
+        assert!(!health.has_pulled_lately(at(3)));
     }
 }

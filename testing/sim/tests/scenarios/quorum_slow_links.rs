@@ -5,11 +5,12 @@ use std::time::Duration;
 use futures::future::join_all;
 use tidemark_replica::Pull;
 use tidemark_sim::Region::{London, Sydney, UsEast};
-use tidemark_sim::{Latency, Plan, World};
+use tidemark_sim::{Cut, Latency, Plan, World};
 use tokio::time::{Instant, sleep};
 
+use crate::quorum_segments::quorum;
 use crate::quorum_takeovers::settle;
-use crate::{millis, regions, run_scenario, secs, set};
+use crate::{gatherer, millis, regions, run_scenario, secs, set};
 
 /// The longest time that Sydney needs to show one of the writes that US-East saves in a minute.
 async fn slowest_to_show(world: &World) -> Duration {
@@ -42,4 +43,28 @@ fn a_region_behind_slow_links_shows_writes_in_time() {
             Ok(())
         });
     }
+}
+
+#[test]
+fn the_first_tide_of_a_term_gives_a_far_replica_the_time_of_a_pull() {
+    run_scenario(Plan { compactors: 2, ..quorum() }, async |world| {
+        settle(world).await?;
+        let (sydney, term) = (&regions(world)[2], world.newest_tide().term);
+        world.bucket(Sydney).link().cut_off(Cut { silent: false, ..Cut::BLACK_HOLE });
+        sydney.delay_answers(millis(250), |_| true);
+        sleep(secs(5)).await;
+        gatherer(world).pause();
+        let began = Instant::now();
+        while sydney.applied().unwrap().term == term {
+            assert!(sydney.is_ready() && began.elapsed() < secs(15));
+            sleep(millis(10)).await;
+        }
+        // No check of a 404 ends after this.
+        sydney.cut_off(Cut { writes: false, ..Cut::BLACK_HOLE });
+        sleep(millis(2_600)).await;
+        assert!(sydney.is_ready());
+        sleep(secs(1)).await;
+        assert!(!sydney.is_ready());
+        Ok(())
+    });
 }
