@@ -4,9 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
-use tidemark_bucket::format::{
-    Features, File, History, Manifest, Pack, Pin, RecentDeletes, Run, TideHeader,
-};
+use tidemark_bucket::format::{Features, File, History, Manifest, Pack, Pin, Run, TideHeader};
 use tidemark_bucket::sst::{InMemorySst, SstWriter};
 use tidemark_bucket::{Error, FileName, ObjectKey, Result};
 use tidemark_places::Places;
@@ -14,7 +12,7 @@ use tidemark_places::Places;
 const KEY: &[u8] = b"m";
 const READ_CONCURRENCY: usize = 16;
 
-/// What a pin of the snapshot `runs` holds. It has the settings of `manifest`, and no other pins.
+/// What a pin of the snapshot `runs` holds. It has the settings and the deletes of `manifest`, and no other pins.
 pub fn contents(
     manifest: &Manifest,
     header: Arc<TideHeader>,
@@ -25,10 +23,7 @@ pub fn contents(
     let history = History { packs, ..History::default() };
     // A pin outlives upgrades, and must need no more than the database does.
     let (features, compactor_program) = (manifest.features, Features::NONE.into());
-    let recent_deletes = match header.id() == manifest.header.id() {
-        true => manifest.recent_deletes.clone(),
-        false => RecentDeletes::unknown_up_to(&header),
-    };
+    let recent_deletes = manifest.recent_deletes.clone();
     Manifest { features, compactor_program, header, runs, history, recent_deletes, ..empty }
 }
 

@@ -5,7 +5,7 @@
 //! no tide can be swept before it is archived, whoever folds.
 
 use futures::future::try_join_all;
-use tidemark_bucket::format::{History, Manifest, Pack, Pin, Tide, TideHeader};
+use tidemark_bucket::format::{History, Manifest, Pack, Pin, RecentDeletes, Tide, TideHeader};
 use tidemark_bucket::{FileName, Nonce, Result};
 use tidemark_crdt::TideNo;
 use tidemark_history::{pack, pin, rules};
@@ -52,7 +52,10 @@ impl Archive {
         let mut files = PendingFiles::new(tree.live_files());
         let pinned = rules::pin_due(history, tree.header()).map(|time_ms| {
             let (header, runs) = (tree.header().clone(), tree.runs().to_vec());
-            let pinned = pin::contents(published, header, runs, history.packs.clone());
+            let mut pinned = pin::contents(published, header, runs, history.packs.clone());
+            if pinned.header.tide > published.header.tide {
+                pinned.recent_deletes = RecentDeletes::unknown_up_to(&pinned.header);
+            }
             // A merge may replace these before the pin is listed.
             pinned.files().for_each(|file| files.add(file.name));
             (pinned, time_ms)
