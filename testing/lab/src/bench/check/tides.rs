@@ -34,6 +34,11 @@ impl Vector {
     pub fn includes(&self, dot: Dot) -> bool {
         self.reach(dot.log) >= dot.seq
     }
+
+    /// How many more segments this vector needs in order to include all `dots`.
+    pub fn segments_missing(&self, dots: &[Dot]) -> u64 {
+        dots.iter().map(|dot| dot.seq.saturating_sub(self.reach(dot.log))).sum()
+    }
 }
 
 /// Parses `{"3":88,"7":42}`.

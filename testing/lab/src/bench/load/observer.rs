@@ -31,6 +31,8 @@ use crate::cluster::Share;
 
 const PROBE_INTERVAL: Micros = 10 * MILLISECOND;
 const POLL_INTERVAL: Micros = MILLISECOND;
+/// A replica is late if it takes longer to show the last writes. It is waited for as long again after each
+/// step towards them, so that a late write does not count as lost.
 const CATCH_UP_TIMEOUT: Micros = 30 * SECOND;
 
 /// The vectors of two replicas determine a tide, since each can be ahead only in its own log. The
@@ -57,6 +59,8 @@ pub struct Observations {
     pub connection_waits: Durations,
     /// The replicas that showed every saved write in the end.
     pub caught_up: Vec<usize>,
+    /// How many of them were late.
+    pub late: usize,
 }
 
 impl Observations {
@@ -68,6 +72,7 @@ impl Observations {
         self.lag.merge(&other.lag);
         self.connection_waits.merge(&other.connection_waits);
         self.caught_up.extend(other.caught_up);
+        self.late += other.late;
     }
 }
 
@@ -200,14 +205,21 @@ impl Observer {
 
     /// Waits until the replica's tide has all of these segments, and then returns its index.
     async fn catch_up(&self, replica: usize, last_saved: &[Dot]) -> Option<usize> {
-        let deadline = self.load.clock.now() + CATCH_UP_TIMEOUT;
-        while self.load.clock.now() < deadline {
-            if let Some(reported) = self.fetch_vector(replica).await
-                && reported.is_tide_only
-                && last_saved.iter().all(|&dot| reported.vector.includes(dot))
-            {
-                self.seen.borrow_mut().vectors.push(reported);
-                return Some(replica);
+        let clock = &self.load.clock;
+        let late_at = clock.now() + CATCH_UP_TIMEOUT;
+        let (mut deadline, mut least_missing) = (late_at, u64::MAX);
+        while clock.now() < deadline {
+            if let Some(reported) = self.fetch_vector(replica).await {
+                let missing = reported.vector.segments_missing(last_saved);
+                if missing == 0 && reported.is_tide_only {
+                    let mut seen = self.seen.borrow_mut();
+                    seen.vectors.push(reported);
+                    seen.late += usize::from(clock.now() > late_at);
+                    return Some(replica);
+                }
+                if missing < least_missing {
+                    (deadline, least_missing) = (clock.now() + CATCH_UP_TIMEOUT, missing);
+                }
             }
             sleep(Duration::from_millis(250)).await;
         }

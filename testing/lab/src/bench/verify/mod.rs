@@ -111,6 +111,12 @@ fn other_failures(Run { fleet, tally, observations, .. }: &Run) -> Vec<String> {
     if behind > 0 {
         failures.push(format!("{behind} replicas never showed every saved write"));
     }
+    if observations.late > 0 {
+        let late = observations.late;
+        failures.push(format!(
+            "{late} replicas showed every saved write, but over 30 s after the load"
+        ));
+    }
     if tally.visible_samples.is_empty() && tally.failures.refused + tally.failures.unknown > 0 {
         failures.push("no write was saved in the measured time".into());
     }
