@@ -109,6 +109,7 @@ The code, its tests and its reviews are all the work of language models. An *ind
 | [throttling](throttling.md) | Backpressure when the store answers 503. **Partly superseded** by its own later sections, and [deadlines](deadlines.md). |
 | [flow-control](flow-control.md) | A window for each log, so that no more is saved than the tides can show. |
 | [million-rows](million-rows.md) | The walls on the way to a million row writes a second. |
+| [slow-stores](slow-stores.md) | Why a store that is slow for all caused takeovers, and how the fleet now notices it. |
 | [shedding](shedding.md) | Bounded queues, and clients that hold calls back. |
 | [pushback](pushback.md) | Slowing the clients that never back off. |
 | [time-slices](time-slices.md) | Rounds of requests that are bounded by time, and cheap refusals of large writes. |

@@ -178,7 +178,7 @@ They may only have been late, as in the third run, which caught up and lost none
 
 The cause is not known. In each of the three, the host of a store of segments and tides took 48 to 64%, against 7 to 15% in the release's runs. All three buckets shared those stores, so all were slow at once.
 The release [also collapsed](#what-went-wrong) on such stores, and `79223a66` held in its one run, where a store lost 30%. But the new gatherer also fetched 6,400 to 8,700 segments a second, against the release's 2,300, which may have overloaded them.
-The next step is to repeat this with a slow store on purpose, with and without the gatherer's bursts.
+[A store that was slow on purpose](slow-stores.md) later showed a cause.
 
 ### On one quiet machine
 

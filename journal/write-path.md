@@ -116,7 +116,7 @@ A new gatherer takes a silent log's age from the number of tides since its floor
 ## A lower limit on bursts
 
 A quorum of 300 that all write [collapsed](where-the-time-goes.md#after-the-work-on-latency) on busy hosts. Its gatherer's GETs found 6,400 to 8,700 segments a second, and 2,300 in the last release.
-So all bursts together may now have 3,000 GETs a second, in place of 10,000. That leaves none to such a fleet. **It is a guess at the cause, and was not tried at that size.** The figures above, and those in the manual, are from before it.
+So all bursts together may now have 3,000 GETs a second, in place of 10,000. That leaves none to such a fleet. **It was a guess at the cause, and [a fleet without bursts collapses too](slow-stores.md).** The figures above, and those in the manual, are from before it.
 
 `79223a66` and `a9a50cbf` ran in turn on 32 cores, three times each: a quorum on `cloud`, a million rows, 12 s after a warm-up of 10 s.
 

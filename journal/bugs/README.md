@@ -459,6 +459,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [slow_replica_follows_the_store_after_outage](slow_replica_follows_the_store_after_outage.md) | After an outage, a slow replica stamped by a store that was ahead |
 | [slow_replica_slows_the_uptime](slow_replica_slows_the_uptime.md) | A replica with a slow wall clock made the uptime run slow for good |
 | [slow_store_gets_many_connections](slow_store_gets_many_connections.md) | A slow store got hundreds of new connections from each replica |
+| [slow_store_turns_into_takeovers](slow_store_turns_into_takeovers.md) | A store that was slow for all got more requests, and one gatherer replaced another |
 | [slowest_clock_is_ahead](slowest_clock_is_ahead.md) | The time by which rows and keys expire was later than the one clock that should have held it back |
 | [slowly_emptied_place_counts_as_filled](slowly_emptied_place_counts_as_filled.md) | A place that was emptied key by key cost a saved write |
 | [small_batch_is_called_too_large](small_batch_is_called_too_large.md) | A batch read of 3.6 MB was called too large |

@@ -90,6 +90,12 @@ impl Backpressure {
         2 * self.reports.values().filter(is_throttled).count() > self.reports.len()
     }
 
+    /// Whether several of the logs that were read lately, and most of them, report a queue or late answers.
+    pub fn is_store_slow_for_all(&self) -> bool {
+        let count = self.reports.values().filter(|it| it.0 & SendTiming::QUEUEING != 0).count();
+        count > (self.reports.len() / 2).max(1)
+    }
+
     /// Whether no log that was read lately reports any shortage, or a lack of spare CPU.
     pub fn has_room(&self) -> bool {
         self.reports.values().all(|&(flags, _)| flags == 0)

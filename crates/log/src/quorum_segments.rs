@@ -110,7 +110,7 @@ impl QuorumSegments {
         let sent = Instant::now();
         let late = async {
             sleep(place.distance() + HEDGE_MARGIN).await;
-            while place.bucket().is_downloading() {
+            while place.bucket().is_downloading() || place.bucket().is_slow_for_all() {
                 sleep(HEDGE_MARGIN).await;
             }
         };

@@ -37,6 +37,11 @@ impl SegmentWriter {
         &self.slots
     }
 
+    /// The places of the next segment.
+    pub fn places(&self) -> &Places {
+        &self.places
+    }
+
     /// Notes that the segment `seq` has been cut with this `floor`, which decides where the next
     /// slot lies. `last` is the last tide that has been applied.
     pub fn on_cut(&mut self, (seq, floor): (Seq, TideNo), last: &TideHeader) {

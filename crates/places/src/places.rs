@@ -214,6 +214,12 @@ impl Places {
         self.deciding_places().any(Bucket::is_queueing)
     }
 
+    /// Whether the home's [answers are late](Bucket::are_answers_late), or those of two places of a quorum.
+    pub fn are_answers_late(&self) -> bool {
+        let late = self.deciding_places().filter(|it| it.are_answers_late()).count();
+        2 * late > self.deciding_places().count()
+    }
+
     /// The [gap](Bucket::queue_gap) that the home needs, or two places of a quorum.
     pub fn queue_gap(&self) -> std::time::Duration {
         let mut gaps = Vec::from_iter(self.deciding_places().map(Bucket::queue_gap));

@@ -81,6 +81,8 @@ pub(super) struct Monitor {
     last_hedge: Option<Instant>,
     /// How long the last large upload showed no progress before it was answered.
     pub upload_quiet_time: Duration,
+    /// Until when the fleet's reports show that the store is slow for all.
+    pub slow_for_all_until: Option<Instant>,
     pub race_allowance: Allowance,
     /// The extra PUTs that each segment has paid for.
     pub extra_segment_puts: usize,
@@ -105,6 +107,7 @@ impl Monitor {
             hedge_tokens: MAX_HEDGE_TOKENS,
             last_hedge: None,
             upload_quiet_time: Duration::ZERO,
+            slow_for_all_until: None,
             race_allowance: Allowance::default(),
             extra_segment_puts: 0,
         }
@@ -207,7 +210,16 @@ impl Monitor {
     }
 
     pub fn is_queueing(&self) -> bool {
-        self.directions.iter().any(|it| it.queueing.is_shortage(Instant::now()))
+        self.is_slow_for_all()
+            || self.directions.iter().any(|it| it.queueing.is_shortage(Instant::now()))
+    }
+
+    pub fn is_slow_for_all(&self) -> bool {
+        self.slow_for_all_until.is_some_and(|until| Instant::now() < until)
+    }
+
+    pub fn are_answers_late(&self) -> bool {
+        self.directions.iter().any(|it| it.queueing.is_late(Instant::now()))
     }
 
     fn may_be_queueing(&self) -> bool {
@@ -236,10 +248,12 @@ impl Monitor {
 
     /// Whether a slow request, first sent at `began`, may be hedged. If so, this takes its token.
     pub fn take_hedge_token(&mut self, class: RequestClass, began: Instant) -> bool {
-        // A request that was in flight while the whole store was silent is probably lost, not slow.
+        // A request that was in flight while the whole store was silent is probably lost, unless the store
+        // has been answering such requests in the end.
         let DirectionState { last_answer, resumed, .. } = *self.direction(class);
         let is_silent = last_answer.is_none_or(|last| last.elapsed() >= SILENCE_TIMEOUT);
-        if began.elapsed() >= SILENCE_TIMEOUT && (is_silent || resumed > Some(began)) {
+        let is_lost = began.elapsed() >= SILENCE_TIMEOUT && (is_silent || resumed > Some(began));
+        if is_lost && !self.are_answers_late() {
             return true;
         }
         let reserved = if class.delays_writes() { 0.0 } else { RESERVED_HEDGE_TOKENS };

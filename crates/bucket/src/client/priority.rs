@@ -114,6 +114,22 @@ impl Bucket {
         self.shared.sender.monitor().is_queueing()
     }
 
+    /// Whether requests for tides or segments keep being answered late, and no slow link explains that.
+    pub fn are_answers_late(&self) -> bool {
+        !self.is_link_slow() && self.shared.sender.monitor().are_answers_late()
+    }
+
+    /// Notes that most replicas report a queue or late answers. For this `time`, the store then counts as
+    /// [queueing](Self::is_queueing).
+    pub fn note_slow_for_all(&self, time: Duration) {
+        self.shared.sender.monitor().slow_for_all_until = Some(Instant::now() + time);
+    }
+
+    /// Whether that time lasts. Another place would then answer no sooner.
+    pub fn is_slow_for_all(&self) -> bool {
+        self.shared.sender.monitor().is_slow_for_all()
+    }
+
     /// The least time between two tides, pushes or repeated probes. It is zero unless the store
     /// queues, or reads have just become slower. No request should then be sent that only saves time.
     pub fn queue_gap(&self) -> Duration {

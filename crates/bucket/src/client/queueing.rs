@@ -8,6 +8,10 @@
 //! That takes several latencies, in which a queue can grow by seconds. A [rise](Queueing::rise) of the
 //! median latency shows much sooner, and requests are spaced out by about that rise. If the store has
 //! only turned slow, its new latency is the usual one a few seconds later.
+//!
+//! A store that stops and starts, or whose queue is already long, shows no growth. It only [keeps
+//! answering late](Queueing::is_late). So does a bad link, and the gatherer tells the two apart by how many
+//! replicas report it.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -34,6 +38,14 @@ const RISE_ANSWERS: usize = 8;
 const MIN_RISE: Duration = Duration::from_millis(100);
 const RISE_TIME: Duration = Duration::from_secs(4);
 
+/// An answer is late if it takes this much longer than the round trips of a new connection and a request.
+const LATE_MARGIN: Duration = Duration::from_millis(500);
+const LATE_ROUND_TRIPS: u32 = 3;
+/// Late answers must keep coming for this long. After one pause of the store or of this process, they
+/// come all at once.
+const MIN_LATE_TIME: Duration = Duration::from_secs(1);
+const LATE_TIMEOUT: Duration = Duration::from_secs(3);
+
 #[derive(Clone, Copy)]
 struct Sample {
     sent: Instant,
@@ -45,6 +57,8 @@ struct Sample {
 pub(super) struct Queueing {
     samples: VecDeque<Sample>,
     last_growth: Option<Instant>,
+    /// When the first and the latest of a series of late answers came.
+    late: Option<(Instant, Instant)>,
     /// The latencies of the very last answers.
     latest: [Duration; RISE_ANSWERS],
     /// The medians that `samples` has had in the last [`RISE_TIME`], and when. Each is below all later ones.
@@ -57,6 +71,9 @@ impl Queueing {
         let took = now - sent;
         self.latest.rotate_right(1);
         self.latest[0] = took;
+        if took > LATE_ROUND_TRIPS * min_rtt + LATE_MARGIN {
+            self.late = Some((self.late_series(now).map_or(now, |(first, _)| first), now));
+        }
 
         let next_sample = |last: &Sample| {
             last.sent + last.took + MIN_SAMPLE_INTERVAL.max(last.took / SAMPLES_PER_LATENCY)
@@ -80,6 +97,15 @@ impl Queueing {
     /// Whether a queue has grown lately.
     pub fn is_shortage(&self, now: Instant) -> bool {
         self.last_growth.is_some_and(|at| now - at < SHORTAGE_TIMEOUT)
+    }
+
+    /// Whether answers keep coming late. The store then delays requests, and does not lose them.
+    pub fn is_late(&self, now: Instant) -> bool {
+        self.late_series(now).is_some_and(|(first, latest)| latest - first >= MIN_LATE_TIME)
+    }
+
+    fn late_series(&self, now: Instant) -> Option<(Instant, Instant)> {
+        self.late.filter(|&(_, latest)| now - latest < LATE_TIMEOUT)
     }
 
     /// By how much the latency has just risen, if it has. This compares medians, since some requests
@@ -161,6 +187,20 @@ mod tests {
             let (_, answered) = answers_that(has_risen, latency).last().unwrap();
             assert!(answered < 11.0, "{slow_share}: {answered}");
         }
+    }
+
+    #[test]
+    fn answers_are_late_while_a_store_keeps_stalling_and_not_after_one_stall() {
+        let stalls_until = |end: f64| {
+            move |sent: f64, random: f64| {
+                let is_stalling = (5.0..end).contains(&sent);
+                0.02 + 0.03 * random + f64::from(is_stalling) * (0.8 - sent % 1.0).max(0.0)
+            }
+        };
+        assert_eq!(answers_that(Queueing::is_late, stalls_until(6.0)).next(), None);
+        let late = Vec::from_iter(answers_that(Queueing::is_late, stalls_until(20.0)));
+        let (first, last) = (late[0].1, late[late.len() - 1].1);
+        assert!((6.8..7.0).contains(&first) && (22.0..23.0).contains(&last), "{first} {last}");
     }
 
     #[test]

@@ -102,6 +102,11 @@ impl Queue {
         Self { interval: Duration::from_secs(1) / rate, free_at: Instant::now() }
     }
 
+    /// Serves nothing for this `time`, besides what is waiting.
+    pub fn stall(&mut self, time: Duration) {
+        self.free_at = self.free_at.max(Instant::now()) + time;
+    }
+
     /// Adds a request, and returns how long it must wait.
     pub(super) fn join(&mut self) -> Duration {
         self.free_at = self.free_at.max(Instant::now()) + self.interval;

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidemark_bucket::ObjectKey;
@@ -141,6 +142,11 @@ impl SimBucket {
     pub fn queue_requests(&self, rate: u32) {
         tracing::info!("FAULT: the bucket{} queues beyond {rate} a second", self.network.suffix());
         *self.network.queue.lock() = Some(Queue::new(rate));
+    }
+
+    /// Stops the queue of [`Self::queue_requests`] for this `time`, as a busy host stops a store.
+    pub fn stall_queue(&self, time: Duration) {
+        self.network.queue.lock().as_mut().expect("the bucket must queue").stall(time);
     }
 
     /// Makes every request of one `kind` fail, until the bucket heals.

@@ -1,12 +1,13 @@
 //! A fleet slows down on a store that queues its requests, and not on one that is only slow.
 
 use futures::future::join_all;
-use tidemark_replica::Pull;
+use tidemark_replica::{Hold, Pull};
 use tidemark_sim::Region::{self, UsEast};
-use tidemark_sim::{Node, Plan, World};
-use tokio::time::sleep;
+use tidemark_sim::{Latency, Level, Node, Plan, ReplicaPlan, World, simulate};
+use tokio::time::{sleep, timeout};
 
-use crate::{all_ready, millis, run_scenario, secs, set};
+use crate::quorum_takeovers::settle;
+use crate::{all_ready, check_each, millis, run_scenario, secs, set};
 
 /// Makes ten writes a second at each replica for `seconds`. Returns how many were not saved, or were
 /// not shown by the first replica in time.
@@ -89,4 +90,51 @@ fn a_replica_whose_link_turns_slow_keeps_up_with_the_tides() {
         world.heal();
         world.converge().await
     });
+}
+
+/// Makes twelve writes a second at each replica for `seconds`. Returns the stores' requests a second.
+async fn requests_under_load(world: &World, seconds: u64) -> u64 {
+    let from = |store| Region::ALL.map(|it| world.bucket(store).traffic_from(it).requests);
+    let requests = || Region::ALL.map(from).as_flattened().iter().sum::<u64>();
+    let before = requests();
+    let write = async |(number, replica): (u64, &Node)| {
+        sleep(millis(1000 * number / 12)).await;
+        world.client().write(replica, set(replica.name(), "sailing")).await.ok();
+    };
+    let writes = (0..12 * seconds).flat_map(|n| world.replicas.iter().map(move |it| (n, it)));
+    timeout(secs(seconds), join_all(writes.map(write))).await.ok();
+    (requests() - before) / seconds
+}
+
+/// On a busy host, a store stops and starts. On average these serve nine tenths of what the fleet sends.
+#[test]
+fn stores_that_keep_stalling_get_fewer_requests_and_cause_no_takeover() {
+    let replicas = Region::ALL.repeat(4).into_iter().map(|it| ReplicaPlan::roomy(it, Hold::Hot));
+    let plan = Plan {
+        replicas: replicas.collect(),
+        quorum: true,
+        compactors: 2,
+        latency: Latency::Cloud,
+        ..Plan::default()
+    };
+    let scenario = async |world: &World| {
+        settle(world).await?;
+        requests_under_load(world, 3).await;
+        let (usual, terms) = (requests_under_load(world, 3).await, world.tally().terms);
+        Region::ALL.iter().for_each(|&it| world.bucket(it).queue_requests(usual as u32));
+        let stall = async {
+            for _ in 0..20 {
+                Region::ALL.iter().for_each(|&it| world.bucket(it).stall_queue(millis(700)));
+                sleep(secs(1)).await;
+            }
+        };
+        let ((), requests) = tokio::join!(stall, requests_under_load(world, 20));
+        world.heal();
+        requests_under_load(world, 2).await;
+        world.flows_within(secs(2)).await?;
+        assert_eq!(world.tally().terms, terms, "a gatherer was replaced");
+        assert!(requests < usual * 3 / 4, "{requests} requests a second, and {usual} before");
+        world.converge().await
+    };
+    check_each(0..3, |seed| simulate(seed, plan.clone(), Level::INFO, scenario));
 }
