@@ -1761,6 +1761,8 @@ Second reader: the first two are stricter. The last three are **weaker,** and no
 - A run ends at its first violation. So seed 47 no longer has its rows compared at the end, and a later loss in it would pass.
 - The two scripts get one try, and may either show or pass. So they can fail CI only by crashing, and the regression of 10 runs in 12 would now go unnoticed.
 
+The script of the tokens is **restored,** unchanged, after [a fix of the system](bugs/one_token_takes_the_memory_for_waiting_writes.md#the-send-window).
+
 ## A reading of all that had none
 
 The reader wrote none of these. It read each test as it is at `290b88bb`, with its changes, and ran none. The first five are the timing tests that were looser in the last release.
