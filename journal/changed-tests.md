@@ -1805,3 +1805,14 @@ An independent check met these with fresh seeds. The old judges contradicted the
 | `row_deleted` (`upgrade` 71024, `wrong-clocks` 71047) | A dated key excused no refusal if the replica had already shown the delete. By rule W10 only the session's token counts, and now only that does. | Looser by that case, which is the rule's purpose. The same record is caught if the write is given a token that covers the delete. |
 | `shapes` and `forms` (`upgrade` 71023) | An old replica that wakes after the upgrade calls a new replica's token `invalid`, for half a second before it exits. That is now accepted, if a new process has answered that session before. | Looser for old processes only. The same record is caught if the error comes from a new process, or before the upgrade. |
 | `was_denied_a_mirror` | It raised an exception for a crash before the node's first start, as in the forgery of L7. | The same |
+
+## Forced promotions on real processes
+
+The mix `forced-promotion` had not been run on format 5, and failed (seed 71110). It expected the old processes to go on, and `places set` to bring the old database back.
+[The manual](../docs/places.md#by-force) now says that the new compactors close the old home. This has had no second reader yet.
+
+| Test | What differs | Strictness |
+|---|---|---|
+| `forced-promotion` | Every old process must have stopped 25 s after the fault. The old database is brought back by `places promote --accept-loss`, and must still have every write that it saved. | Stricter about stopping. The checks of data are the same. |
+| That mix and `last-place` | The old processes may exit from the promotion on. Their deadlines are suspended from then, and no longer only from the fault's end. | Looser by those seconds, for the old database only |
+| The same | The old token is fetched before the fault. In seed 71121 the replica had exited, so a write without a token was expected to fail. | Stricter: there must be a token. |

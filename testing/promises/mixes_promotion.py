@@ -64,8 +64,8 @@ async def promotion(run, c, dice):
 @mix(places=3, sizes=COLD_READERS, sessions=60, settings=(SHORT, SHORT | {"keep": 0}, DEFAULT))
 async def forced_promotion(run, c, dice):
     """The home's region is down, or only the operator is cut off from it. A new database is made of
-    a mirror. The old one's running processes go on under load, and must not change the new one. No
-    command or new process uses the old one until London has been left out of it."""
+    a mirror. The old one's running processes must stop, and not change the new one. No command or
+    new process uses the old one until its home is promoted again."""
     await sleep(dice.uniform(10, 20))
     if run.seed % 2:
         loss = together([c.store_down([c.store]), *map(c.down, quorum.fleet_of(c, "us-east"))])
@@ -83,9 +83,17 @@ async def last_place(run, c, dice):
 
 
 async def go_on_from_london(run, c, loss):
-    t0 = c.record.now()
+    old = run.load.session("old")
+    await run.load.read(c.replicas[2], old, "get", ("heir", "k"), "none")
+    assert old.token, "the old database gave no token"
+    t0, fleet, given_up = c.record.now(), c.compactors + c.replicas, contextlib.AsyncExitStack()
     async with loss:
         c.record.add("promotion", should_succeed=False, **await promote(c))
+        await given_up.enter_async_context(
+            c.fault("kill", "all", [], "", lambda: sleep(0), lambda: sleep(1))
+        )
+        for node in fleet:
+            node.may_exit = True
         c.record.add("promotion", should_succeed=True, **await promote(c, "--accept-loss"))
         point = dict(point="the promoted database", t0=t0 - LAST_SECOND, t1=c.record.now())
         del c.prefixes["london"]
@@ -97,24 +105,24 @@ async def go_on_from_london(run, c, loss):
         await c.until_ok(heirs[1], "/readyz")
         write = {"ops": [{"op": "incr", "table": "heir", "key": "k", "field": "n", "by": 1}]}
         await run.load.call("heir", heirs[1], None, "POST", "/v1/write", write, expected=200)
-        old = run.load.session("old")
-        await run.load.read(c.replicas[2], old, "get", ("heir", "k"), "none")
         await run.load.call("heir", heirs[1], old, "POST", "/v1/write", write, expected=400)
         await read_out(run, point)
-        stopped = [it for it in c.compactors + c.replicas if not it.expected_to_run]
-        for node in stopped:
-            node.may_exit = True
-    refused = c.fault("kill", "all", [], "", lambda: sleep(0), lambda: sleep(1))
-    async with refused:
+        stopped = [it for it in fleet if not it.expected_to_run]
+    async with given_up:
         await sleep(25)
         status, said = await c.cli("status", who="us-east.admin")
         assert status == 1, said
         assert "belongs to a later home" in said, said
         assert not any(it.expected_to_run for it in stopped), "a process of the old one has started"
-        await (quorum.replace(c, "london") if c.quorum else mirrors.set_places(c, c.prefixes))
-        for node in stopped:
+        if c.quorum:
+            await quorum.replace(c, "london")
+        else:
+            assert not any(it.expected_to_run for it in fleet), "a process of the old one goes on"
+            await c.must("places", "promote", f"us-east={c.bucket}", "--accept-loss")
+        for node in fleet:
             node.may_exit = False
-            c.start(node, "kept")
+            if not node.expected_to_run:
+                c.start(node, "kept")
     await sleep(10)
     await hold(c.down(heirs[1], "kill", "empty"), 0)
     await c.until_ok(heirs[1], "/readyz")
