@@ -1817,3 +1817,14 @@ An independent check met these with fresh seeds. The old judges contradicted the
 | `upgrade_misses_a_place_that_still_counts.py`, case `killed` | It kills the command when that has changed the format, which is now at its second manifest. `upgrade_is_killed_beside_an_old_replica.py` kills it at the first. | The same |
 
 Second reader: the two scripts of the upgrade are as strict. Neither reaches a fence that finds a lost object.
+
+## Forced promotions on real processes
+
+The mix `forced-promotion` had not been run on format 5, and failed (seed 71110). It expected the old processes to go on, and `places set` to bring the old database back.
+[The manual](../docs/places.md#by-force) now says that the new compactors close the old home. This has had no second reader yet.
+
+| Test | What differs | Strictness |
+|---|---|---|
+| `forced-promotion` | Every old process must have stopped 25 s after the fault. The old database is brought back by `places promote --accept-loss`, and must still have every write that it saved. | Stricter about stopping. The checks of data are the same. |
+| That mix and `last-place` | The old processes may exit from the promotion on. Their deadlines are suspended from then, and no longer only from the fault's end. | Looser by those seconds, for the old database only |
+| The same | The old token is fetched before the fault. In seed 71121 the replica had exited, so a write without a token was expected to fail. | Stricter: there must be a token. |
