@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 use crate::change::{change_manifest, read_before_change};
 use crate::export::read_saved;
 use crate::newest_tide::NewestTide;
-use crate::{Error, Result};
+use crate::{Error, Result, Store};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// With no tide for this long, the command stops waiting. A takeover, even by a replica, is quicker.
@@ -84,7 +84,8 @@ async fn wait_until(
 pub async fn request_full_compaction(places: &Places) -> Result<Option<TideNo>> {
     /// At the usual rate, that pays for a snapshot of 400 TB.
     const CENTURY: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
-    let (walk, rest) = read_saved(&places.into(), &mut ()).await?;
+    let read = |store| async move { read_saved(&store, &mut ()).await };
+    let (walk, rest) = Store::from(places).read_across_moves(read).await?;
     let lacks_nothing = |manifest: &Manifest| {
         let has_writes =
             rest.writes.is_empty() || manifest.header.vector.descends_from(&rest.vector);

@@ -57,7 +57,8 @@ pub async fn find(store: &Store) -> Result<Vec<KeptWrites>> {
     let listed = logs.into_iter().chain(copies).filter(|it| may_be_segment(it.size));
     let mut kept = Vec::new();
     for (log, slots) in Stranded::among(listed.map(|it| it.key), gathered) {
-        let stranded = Stranded::read(store.places(), (log, ends.of(log)), slots).await?;
+        let read = || Stranded::read(store.places(), (log, ends.of(log)), slots.clone());
+        let stranded = store.retry(read).await?;
         kept.extend((stranded.was_saved() != WasSaved::No).then_some(KeptWrites(stranded)));
     }
     Ok(kept)

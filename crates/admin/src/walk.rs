@@ -235,7 +235,7 @@ impl Walk {
         if self.damage.is_some() && store.read_intact_tide_slot(id).await?.is_some() {
             return Ok(false);
         }
-        match read_copy(store.home(), id).await? {
+        match store.retry(|| read_copy(store.home(), id)).await? {
             Some((Slot::Filled(tide), _)) => {
                 self.note_undecided(id, None);
                 self.pass(tide, visitor).await?;
@@ -283,11 +283,15 @@ impl Walk {
 
     /// As [`Self::resume`], in a bucket in which nothing is swept.
     pub async fn read_to_end(&mut self, store: &Store, visitor: &mut impl Visitor) -> Result<()> {
-        let first = TideId { term: self.term(), tide: self.head.tide + 1 };
-        let mut reading = store.slots_from(&self.chain, first, self.terms.clone());
+        let read_rest = |walk: &Self| {
+            let first = TideId { term: walk.term(), tide: walk.head.tide + 1 };
+            store.slots_from(&walk.chain, first, walk.terms.clone())
+        };
+        let (mut reading, mut first_failure) = (read_rest(self), None);
         while self.damage.is_none()
             && let Some(slot) = reading.next().await
         {
+            first_failure.take_if(|_| slot.is_ok());
             match slot {
                 Ok(Slot::Filled(tide)) => {
                     if !self.follows_seals() {
@@ -298,7 +302,12 @@ impl Walk {
                 Err(BucketError::Gone(_)) => self.damage = Some(Damage::Missing),
                 Ok(Slot::Sealed(seal)) => self.terms.push(seal.successor),
                 Err(BucketError::Corrupt { why, .. }) => self.damage = Some(Damage::Corrupt(why)),
-                Err(error) => return Err(error.into()),
+                // In a quorum, the store has repeated each read already.
+                Err(error) if !self.follows_seals() => return Err(error.into()),
+                Err(error) => {
+                    store.wait_to_repeat(error, &mut first_failure).await?;
+                    reading = read_rest(self);
+                }
             }
         }
         Ok(())

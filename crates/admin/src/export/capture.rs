@@ -78,10 +78,23 @@ pub(super) async fn capture(
     progress: &dyn Progress,
 ) -> Result<Version> {
     let scratch = Arc::new(Scratch::new(&options.temp)?);
+    let scratch = &scratch;
     if let Some(at) = &options.at {
-        return Box::pin(capture_earlier(store, at, options, format, &scratch, progress)).await;
+        let store = &store.clone().retrying();
+        return Box::pin(capture_earlier(store, at, options, format, scratch, progress)).await;
     }
-    let store = &store.across_move().await?;
+    let capture =
+        |store| async move { capture_present(&store, options, format, scratch, progress).await };
+    store.read_across_moves(capture).await
+}
+
+async fn capture_present(
+    store: &Store,
+    options: &Options,
+    format: Format,
+    scratch: &Arc<Scratch>,
+    progress: &dyn Progress,
+) -> Result<Version> {
     let fetch =
         |file, missing| fetch(store.clone(), file, missing, scratch.clone(), options.clone());
     let mut files = FileProgress::new("copying", DOWNLOAD_CONCURRENCY);
@@ -92,7 +105,7 @@ pub(super) async fn capture(
     let mut sufficient: Option<(TideNo, VersionVector)> = None;
     loop {
         let mut manifest = store.manifest().await?;
-        let mut tides = TideFolder::new(store.env(), &scratch);
+        let mut tides = TideFolder::new(store.env(), scratch);
         let (mut tide, mut rest) = (manifest.header.tide, Ungathered::none(&manifest.header));
         let mut last_read = tide;
         // Once the snapshot has passed that version, it is enough on its own.

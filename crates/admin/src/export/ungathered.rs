@@ -34,6 +34,8 @@ const MAX_CONCURRENT_READS: usize = 128;
 const MAX_SILENCE: Duration = Duration::from_secs(10);
 /// A gatherer ends a silent log within `retire_after` and this time.
 const RETIREMENT_MARGIN: Duration = Duration::from_secs(60);
+/// How often a command says what it waits for.
+const NOTICE_INTERVAL: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// The logs as they were when the export began.
@@ -143,7 +145,7 @@ impl Listing {
     ) -> Result<Ungathered> {
         let (mut slots, began) = (Slots::new(), Instant::now());
         let (mut tide, mut tide_found_at) = (walk.last_stored_tide(), began);
-        let mut made_to_count = BTreeSet::new();
+        let (mut made_to_count, mut last_notice) = (BTreeSet::new(), began);
         loop {
             self.read_slots(store, later, walk, visitor, &mut slots).await?;
             let mut ungathered = self.take_logs(later, walk, &slots);
@@ -164,6 +166,15 @@ impl Listing {
             if began.elapsed() > walk.manifest.settings.retire_after + RETIREMENT_MARGIN {
                 ungathered.doubt = Some(Doubt { key, why: "no gatherer decides it".into() });
                 return Ok(ungathered);
+            }
+            if last_notice.elapsed() > NOTICE_INTERVAL {
+                last_notice = Instant::now();
+                let object = store.home().name_of(key);
+                tracing::warn!(
+                    object,
+                    tide,
+                    "waiting for a gatherer to decide whether an object counts"
+                );
             }
             for key in doubts.into_iter().filter(|_| tide_found_at.elapsed() > MAX_SILENCE) {
                 if let Err(error) = make_count(store, key).await {

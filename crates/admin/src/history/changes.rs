@@ -165,7 +165,7 @@ async fn between(places: &Places, after: TideNo, to: Option<&At>) -> Result<(Bet
             ((end.shared, end.head), Ok(()))
         }
         None => {
-            let (walk, is_whole) = walk_to_now(&Store::from(places).across_move().await?).await?;
+            let (walk, is_whole) = Store::from(places).read_across_moves(walk_to_now).await?;
             ((walk.last_stored_tide(), walk.decided().clone()), is_whole)
         }
     };
@@ -190,8 +190,9 @@ impl Between {
     }
 }
 
-async fn walk_to_now(store: &Store) -> Result<(Walk, Result<()>)> {
-    Ok(match wait_for_saved(store, &mut (), TAKEOVER_TIMEOUT).await {
+async fn walk_to_now(store: Store) -> Result<(Walk, Result<()>)> {
+    let list = store.known_list();
+    Ok(match wait_for_saved(&store, &mut (), TAKEOVER_TIMEOUT).await {
         Ok(Gathered::All(walk)) => (walk, Ok(())),
         Ok(Gathered::Partly(walk)) => {
             let why = format!(
@@ -201,7 +202,8 @@ async fn walk_to_now(store: &Store) -> Result<(Walk, Result<()>)> {
             );
             (walk, Err(Error::Refused(why)))
         }
-        Err(error) => (Walk::to_end(store, &mut ()).await?, Err(error)),
+        Err(error) if store.known_list() != list => return Err(error),
+        Err(error) => (Walk::to_end(&store, &mut ()).await?, Err(error)),
     })
 }
 

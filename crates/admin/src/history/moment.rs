@@ -83,11 +83,13 @@ impl Moment {
 /// The last tide of the version `at`, and the newest tide. Only tides need to be kept for this.
 /// A named snapshot may have another tide of that number: see [`Point`](super::point::Point).
 pub(super) async fn last_tide(places: &Places, at: &At) -> Result<(TideNo, Arc<TideHeader>)> {
-    let store = &Store::from(places).across_move().await?;
-    let (walk, is_final) = match *at {
-        At::Time(time_ms) => wait_for_time(store, time_ms).await?,
-        _ => (Walk::past_damage(store).await?, true),
+    let walk = |store| async move {
+        match *at {
+            At::Time(time_ms) => wait_for_time(&store, time_ms).await,
+            _ => Ok((Walk::past_damage(&store).await?, true)),
+        }
     };
+    let (walk, is_final) = Store::from(places).read_across_moves(walk).await?;
     let head = walk.decided().clone();
     let manifest = &walk.manifest;
     let tide = match *at {

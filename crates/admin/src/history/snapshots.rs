@@ -63,7 +63,7 @@ pub async fn drop(places: &Places, name: &str) -> Result<()> {
 /// named by the time.
 #[crate::boxed]
 pub async fn create(places: &Places, name: Option<&str>) -> Result<Snapshot> {
-    let (bucket, store) = (places.home(), &places.into());
+    let (bucket, store) = (places.home(), Store::from(places));
     let mut manifest = bucket.manifest().await?.value;
     let time_ms = now_ms(bucket);
     let name = name.map_or_else(|| format_time(time_ms).replace(':', ""), Into::into);
@@ -71,8 +71,8 @@ pub async fn create(places: &Places, name: Option<&str>) -> Result<Snapshot> {
     // The compactor sees a request only at its next listing, so that wait runs beside the read.
     let ((), mut saved, ()) = futures::try_join!(
         request_turn(places),
-        Saved::read(store),
-        Box::pin(check_files(places))
+        store.read_across_moves(Saved::read),
+        store.read_across_moves(check_files)
     )?;
     let mut sent = Vec::new();
     for _ in 0..MAX_ATTEMPTS {
@@ -82,7 +82,7 @@ pub async fn create(places: &Places, name: Option<&str>) -> Result<Snapshot> {
             false => {
                 check_new(&manifest, &name)?;
                 let Some((tide, tides)) = saved.after(&manifest.header) else {
-                    saved = Saved::read(store).await?;
+                    saved = store.read_across_moves(Saved::read).await?;
                     continue;
                 };
                 let file = store_pin(places, &manifest, tides).await?;
@@ -113,8 +113,7 @@ fn check_new(manifest: &Manifest, name: &str) -> Result<()> {
 }
 
 /// Fails if a file of the database has no copy left. A snapshot copies none, and could not be read.
-async fn check_files(places: &Places) -> Result<()> {
-    let store = Store::from(places).across_move().await?;
+async fn check_files(store: Store) -> Result<()> {
     let mut manifest = store.manifest().await?;
     for _ in 0..MAX_ATTEMPTS {
         if store.has_all_files(&manifest).await? {
@@ -171,10 +170,10 @@ struct Saved {
 }
 
 impl Saved {
-    async fn read(store: &Store) -> Result<Self> {
+    async fn read(store: Store) -> Result<Self> {
         let mut saved = Self::default();
         // If a gatherer runs, the snapshot ends exactly with a tide, from which `changes` can go on.
-        let (head, rest) = match wait_for_saved(store, &mut saved, GATHERING_TIMEOUT).await? {
+        let (head, rest) = match wait_for_saved(&store, &mut saved, GATHERING_TIMEOUT).await? {
             Gathered::All(walk) => {
                 saved.head = walk.last_stored_tide();
                 saved.tides.retain(|tide| tide.header.tide <= saved.head);
@@ -183,7 +182,7 @@ impl Saved {
             // The tides may have changed in any way during the wait.
             Gathered::Partly(_) => {
                 saved.restart();
-                let (walk, rest) = read_saved(store, &mut saved).await?;
+                let (walk, rest) = read_saved(&store, &mut saved).await?;
                 saved.head = walk.last_stored_tide();
                 (walk.head, rest)
             }

@@ -99,7 +99,7 @@ pub async fn repair(
     consent: impl Into<Consent>,
     progress: Arc<dyn Progress>,
 ) -> Result<Vec<Finding>> {
-    let (store, consent) = (store.into(), consent.into());
+    let (store, consent) = (store.into().retrying(), consent.into());
     store.check_places().await?;
     let mut findings = Vec::new();
     if consent > Consent::PlanOnly {

@@ -31,7 +31,8 @@ impl Store {
     ) -> impl Stream<Item = Result<FileCopy>> + Unpin + Send + 'a {
         let Some(quorum) = self.quorum() else {
             let read = move |key| async move {
-                Ok(FileCopy { place: None, key, found: self.home().get_file(file, key).await? })
+                let found = self.retry(|| self.home().get_file(file, key)).await?;
+                Ok(FileCopy { place: None, key, found })
             };
             return stream::iter(self.keys_of(file)).then(read).boxed();
         };
@@ -42,7 +43,9 @@ impl Store {
         let places = Vec::from_iter(places.into_iter().cloned()).into_iter();
         let next = move |(mut places, mut has_skipped): (std::vec::IntoIter<Place>, bool)| async move {
             while let Some(place) = places.next() {
-                match place.bucket().get_file(file, file.key()).await {
+                let read = || place.bucket().get_file(file, file.key());
+                let found = if has_skipped { self.retry(read).await } else { read().await };
+                match found {
                     Ok(found) => {
                         let copy = FileCopy { place: Some(place), key: file.key(), found };
                         return Ok(Some((copy, (places, has_skipped))));

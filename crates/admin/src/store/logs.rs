@@ -49,7 +49,7 @@ impl Store {
     pub(crate) async fn read_slot<T: Entry>(&self, key: ObjectKey) -> Result<Option<Slot<T>>> {
         match self.quorum() {
             Some(_) => self.read(key, |bytes| Slot::decode(key, bytes)).await,
-            None => tidemark_log::read_slot(self.home(), key).await,
+            None => self.retry(|| tidemark_log::read_slot(self.home(), key)).await,
         }
     }
 

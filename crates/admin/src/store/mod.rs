@@ -7,12 +7,14 @@
 //! - `merge` says which place's answer stands for all. No I/O.
 //! - `logs` reads segments and tides, and says what ends a log.
 //! - `files` finds the copies of a snapshot file.
-//! - `moving` reads in both lists of places during a move.
+//! - `moving` reads in both lists of places during a move, and begins again after one.
+//! - `retries` repeats a read that has failed.
 
 mod files;
 mod logs;
 mod merge;
 mod moving;
+mod retries;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -23,15 +25,18 @@ use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use tidemark_bucket::format::Manifest;
 use tidemark_bucket::{
-    Bucket, Env, Listed, ObjectKey, Prefix, Result, Revision, Task, Versioned, read_confirmed,
+    Bucket, Env, Error, Listed, ObjectKey, Prefix, Result, Revision, Task, Versioned,
+    read_confirmed,
 };
 use tidemark_places::{Answers, Kind, Place, Places, Quorum, Subset};
+use tokio::time::Instant;
 
 pub(crate) use self::files::FileCopy;
 pub(crate) use self::logs::Chain;
 pub(crate) use self::merge::{Holding, Object};
 use self::moving::OtherList;
-pub(crate) use self::moving::{is_due_to_move, refuse_during_move};
+pub(crate) use self::moving::{is_due_to_move, is_moving, refuse_during_move};
+use self::retries::Retries;
 
 /// No region is this far away, so the only place that never answers sooner counts as silent.
 const MAX_ROUND_TRIP: Duration = Duration::from_secs(2);
@@ -50,6 +55,8 @@ pub struct Store {
     weak: Arc<Mutex<BTreeSet<ObjectKey>>>,
     /// See [`Self::checking_later`].
     later_checks: Option<Arc<Mutex<Vec<Check>>>>,
+    /// See [`Self::retrying`].
+    retries: Option<Arc<Retries>>,
 }
 
 /// Whether the places that have shown an absence were sound.
@@ -64,8 +71,8 @@ pub(crate) struct Held {
 
 impl From<&Places> for Store {
     fn from(places: &Places) -> Self {
-        let (unreached, left_out, weak) = Default::default();
-        Self { places: places.clone(), other: None, unreached, left_out, weak, later_checks: None }
+        let (other, unreached, left_out, weak, later_checks, retries) = Default::default();
+        Self { places: places.clone(), other, unreached, left_out, weak, later_checks, retries }
     }
 }
 
@@ -94,8 +101,35 @@ impl Store {
     }
 
     /// See [`Bucket::manifest`].
+    #[crate::boxed]
     pub(crate) async fn manifest(&self) -> Result<Arc<Manifest>> {
-        Ok(self.home().manifest().await?.value)
+        Ok(self.retry(|| self.home().manifest()).await?.value)
+    }
+
+    /// The same store, for a long command: it repeats a read that fails. A write is never repeated.
+    pub fn retrying(self) -> Self {
+        Self { retries: self.retries.or_else(|| Some(Retries::new().into())), ..self }
+    }
+
+    /// Runs a `read` that uses the clients directly, and repeats it if this store is [`Self::retrying`].
+    pub(crate) async fn retry<T, F: Future<Output = Result<T>>>(
+        &self,
+        read: impl Fn() -> F,
+    ) -> Result<T> {
+        match &self.retries {
+            Some(retries) => retries.run(self.env(), read).await,
+            None => read().await,
+        }
+    }
+
+    /// As [`Self::retry`], for a caller that goes on with a stream by itself after this `error`.
+    pub(crate) async fn wait_to_repeat(
+        &self,
+        error: Error,
+        first_failure: &mut Option<Instant>,
+    ) -> Result<()> {
+        let Some(retries) = &self.retries else { return Err(error) };
+        retries.wait_to_repeat(self.env(), error, first_failure).await
     }
 
     /// The names of the places that have left some request unanswered.
@@ -103,10 +137,18 @@ impl Store {
         self.unreached.lock().clone()
     }
 
+    /// The names of those among them that are unsound, in any list that this store reads.
+    pub fn gone_back(&self) -> BTreeSet<String> {
+        let (lists, unreached) = (self.each_list(), self.unreached());
+        let places = lists.iter().filter_map(Self::quorum).flat_map(Quorum::places);
+        let unsound = places.filter(|it| it.is_unsound() && unreached.contains(it.name()));
+        unsound.map(|it| it.name().into()).collect()
+    }
+
     /// Finds out which places of a quorum are unsound or silent, so that every step does without them.
     pub(crate) async fn check_places(&self) -> Result<()> {
         let Some(quorum) = self.quorum() else { return Ok(()) };
-        quorum.unfit_places().await?;
+        self.retry(|| quorum.unfit_places()).await?;
         let silent = quorum.places().iter().filter(|it| it.is_silent(Kind::Read));
         if let [silent] = Vec::from_iter(silent)[..] {
             self.leave_out(silent);
@@ -211,6 +253,7 @@ impl Store {
     }
 
     /// What each place of `quorum` that answers has under `key`.
+    #[crate::boxed]
     pub(crate) async fn read_each(
         &self,
         quorum: &Quorum,
@@ -225,8 +268,11 @@ impl Store {
     }
 
     /// All of `folder`. An object has a seal's size if any place has a seal there.
+    #[crate::boxed]
     pub(crate) async fn list(&self, folder: Prefix) -> Result<Vec<Listed>> {
-        let Some(quorum) = self.quorum() else { return self.home().list(folder, usize::MAX).await };
+        let Some(quorum) = self.quorum() else {
+            return self.retry(|| self.home().list(folder, usize::MAX)).await;
+        };
         let list = |place: Place| async move { place.bucket().list(folder, usize::MAX).await };
         let listings = self.ask_each_list(quorum, Kind::List, list, |_| false).await?;
         let mut all = Vec::from_iter(listings.into_iter().flat_map(|(_, listed)| listed));
@@ -241,9 +287,10 @@ impl Store {
     }
 
     /// The size of the object in each place that has one.
+    #[crate::boxed]
     async fn sizes(&self, key: ObjectKey) -> Result<Vec<u64>> {
         let Some(quorum) = self.quorum() else {
-            return Ok(Vec::from_iter(self.home().head(key).await?));
+            return Ok(Vec::from_iter(self.retry(|| self.home().head(key)).await?));
         };
         let head = |place: Place| async move { place.bucket().head(key).await };
         let kind = Kind::read_of(key);
@@ -260,7 +307,7 @@ impl Store {
         let Some(quorum) = self.quorum() else {
             let held =
                 |Versioned { value, revision }| Held { value, revisions: [(0, revision)].into() };
-            return Ok(self.home().get_versioned(key).await?.map(held));
+            return Ok(self.retry(|| self.home().get_versioned(key)).await?.map(held));
         };
         let answers = self.read_each(quorum, key).await?;
         let objects = Vec::from_iter(answers.iter().map(|(_, object)| object.as_ref()));
@@ -294,7 +341,10 @@ impl Store {
     ) -> Result<Option<T>> {
         match self.quorum() {
             Some(_) => self.get(key).await?.map(decode).transpose(),
-            None => Ok(read_confirmed(self.home(), key, decode).await?.map(|(it, _)| it)),
+            None => {
+                let read = || read_confirmed(self.home(), key, &decode);
+                Ok(self.retry(read).await?.map(|(it, _)| it))
+            }
         }
     }
 

@@ -3,11 +3,14 @@
 //! A slot is filled in one list only, and both lists share two places. So between two quorums, a
 //! reader asks both, and takes the answers of all four places together. A home has other rules than
 //! a quorum, and can be read only until the quorum's first term begins.
+//!
+//! A move may also begin or end during a command, since a compactor replaces an emptied place by
+//! itself. What was read in one list shows no absence in the next, so the reader then begins again.
 
 use std::sync::Arc;
 
 use futures::future::try_join;
-use tidemark_bucket::format::Manifest;
+use tidemark_bucket::format::{Manifest, PlaceList};
 use tidemark_bucket::{Error, Result};
 use tidemark_places::{Kind, Place, Quorum};
 
@@ -15,6 +18,8 @@ use super::{Chain, Store};
 
 const IS_MOVING: &str =
     "the database is moving to other places; run this again when that has ended";
+/// A move changes the list twice: when it begins, and when it ends.
+const MAX_ATTEMPTS: usize = 8;
 
 /// The other list of a move.
 #[derive(Clone)]
@@ -37,7 +42,7 @@ fn lies_in_two_lists(Manifest { places, header, .. }: &Manifest) -> bool {
     places.is_moving() && !has_followed
 }
 
-fn is_moving() -> Error {
+pub(crate) fn is_moving() -> Error {
     Error::Misconfigured(IS_MOVING.into())
 }
 
@@ -47,6 +52,43 @@ pub(crate) fn is_due_to_move(error: &Error) -> bool {
 }
 
 impl Store {
+    /// Runs `read` with a [retrying](Self::retrying) store that also works during a move, and runs it
+    /// again if it fails while a move begins or ends.
+    pub(crate) async fn read_across_moves<T, F: Future<Output = crate::Result<T>>>(
+        &self,
+        read: impl Fn(Self) -> F,
+    ) -> crate::Result<T> {
+        let read = &read;
+        self.repeat_after_move(|store| async move { read(store.across_move().await?).await }).await
+    }
+
+    /// As [`Self::read_across_moves`], for a reader that calls [`Self::across_move`] itself.
+    pub(crate) async fn repeat_after_move<T, F: Future<Output = crate::Result<T>>>(
+        &self,
+        read: impl Fn(Self) -> F,
+    ) -> crate::Result<T> {
+        for _ in 0..MAX_ATTEMPTS {
+            let list = self.known_list();
+            // A place that was left out of one list may be sound in the next.
+            let result = Box::pin(read(Self::from(&self.places).retrying())).await;
+            if result.is_err() && self.quorum().is_some() && self.known_list() == list {
+                // Once a move has ended, the places of the old list only seem to be emptied.
+                self.home().manifest().await.ok();
+            }
+            if result.is_ok() || self.known_list() == list {
+                return result;
+            }
+            tracing::info!("a move has begun or ended, so the reading begins again");
+        }
+        Err(is_moving().into())
+    }
+
+    /// The newest list of places that this process has seen, if that is a quorum.
+    pub(crate) fn known_list(&self) -> Option<PlaceList> {
+        let (known, _) = self.home().known_manifest()?;
+        known.places.is_quorum().then(|| known.places.clone())
+    }
+
     /// The store for a reader that also works during a move which has begun.
     pub(crate) async fn across_move(&self) -> Result<Self> {
         let manifest = self.manifest().await?;
@@ -55,7 +97,8 @@ impl Store {
         else {
             return Ok(self.clone());
         };
-        let old = Self { unreached: self.unreached.clone(), ..Self::from(&old) };
+        let (unreached, retries) = (self.unreached.clone(), self.retries.clone());
+        let old = Self { unreached, retries, ..Self::from(&old) };
         Ok(match old.quorum() {
             Some(_) => {
                 let list = &manifest.places;
@@ -83,7 +126,7 @@ impl Store {
         }
     }
 
-    /// As [`Self::ask`], with the answers of the quorum that `quorum` replaces too.
+    /// As [`Self::ask`], for a read. It has the answers of the quorum that `quorum` replaces too.
     pub(super) async fn ask_each_list<T, F>(
         &self,
         quorum: &Quorum,
@@ -95,12 +138,15 @@ impl Store {
         T: Send + 'static,
         F: Future<Output = Result<T>> + Send + 'static,
     {
-        let Some(OtherList::Leaving { old, replaced }) = &self.other else {
-            return self.ask_for(quorum, kind, request, is_found).await;
+        let (request, is_found) = (&request, &is_found);
+        let ask = |store, quorum| {
+            self.retry(move || Self::ask_for(store, quorum, kind, request, is_found))
         };
-        let in_old = old.ask_for(old.quorum().expect("it is no home"), kind, &request, &is_found);
-        let (mut all, in_old) =
-            Box::pin(try_join(self.ask_for(quorum, kind, &request, &is_found), in_old)).await?;
+        let Some(OtherList::Leaving { old, replaced }) = &self.other else {
+            return ask(self, quorum).await;
+        };
+        let in_old = ask(old, old.quorum().expect("it is no home"));
+        let (mut all, in_old) = Box::pin(try_join(ask(self, quorum), in_old)).await?;
         for (place, answer) in in_old {
             let index = place.index();
             if Some(index) == *replaced || all.iter().all(|(it, _)| it.index() != index) {
@@ -112,19 +158,29 @@ impl Store {
 
     /// The terms that have stored any tide so far. A gatherer does not wait until its term is
     /// published, so this reads the votes. Fails if some slots lie in places that are not read.
+    #[crate::boxed]
     pub(crate) async fn chain(&self) -> Result<Chain> {
         if let Some(OtherList::Unused(quorum)) = &self.other
-            && quorum.last_accepted().await?.terms.last().is_some()
+            && self.last_accepted(quorum).await?.terms.last().is_some()
         {
             return Err(is_moving());
         }
         let Some(quorum) = self.quorum() else { return Ok(Chain::Seals) };
-        let manifest = quorum.last_accepted().await?;
-        match self.other {
-            Some(_) if manifest.places.version != quorum.version() => return Err(is_moving()),
-            Some(_) => {}
-            None => refuse_during_move(&manifest)?,
-        }
-        Ok(Chain::Listed(manifest))
+        let manifest = self.last_accepted(quorum).await?;
+        let is_elsewhere = match manifest.places.version == quorum.version() {
+            true => self.other.is_none() && lies_in_two_lists(&manifest),
+            // A move that is only accepted may never be chosen. No term begins in its list before it is
+            // published (rule Q22).
+            false => self.manifest().await?.places.version != quorum.version(),
+        };
+        if is_elsewhere { Err(is_moving()) } else { Ok(Chain::Listed(manifest)) }
+    }
+
+    async fn last_accepted(&self, quorum: &Quorum) -> Result<Arc<Manifest>> {
+        let read = || async {
+            let is_newest = quorum.newest().version() == quorum.version();
+            if is_newest { quorum.last_accepted().await } else { Err(is_moving()) }
+        };
+        self.retry(read).await
     }
 }

@@ -28,7 +28,7 @@ mod votes;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tidemark_bucket::{Error as BucketError, Nonce, ObjectKey, Prefix};
+use tidemark_bucket::{Bucket, Error as BucketError, Nonce, ObjectKey, Prefix};
 use tidemark_crdt::TideNo;
 
 pub(crate) use self::contents::{Content, read_all, read_marks};
@@ -42,7 +42,7 @@ pub(crate) use self::remains::Remains;
 pub(crate) use self::snapshot::Snapshot;
 pub(crate) use self::votes::Register;
 use crate::Store;
-use crate::store::is_due_to_move;
+use crate::store::{is_due_to_move, is_moving};
 use crate::stranded::{self, KeptWrites};
 use crate::{Error, Progress, Result};
 
@@ -77,6 +77,8 @@ pub struct Report {
     pub other_databases: Vec<OtherDatabase>,
     /// The places of a quorum that did not answer, and so were not checked.
     pub unreached: BTreeSet<String>,
+    /// Those among them that do not count, because they have been emptied or rolled back.
+    pub gone_back: BTreeSet<String>,
     /// How many files each place of a quorum has yet to get from the others, unless that is none.
     pub uncopied: BTreeMap<String, usize>,
     /// The slots that only one place was seen to have. A silent place may have them too, or their
@@ -100,14 +102,26 @@ pub struct OtherDatabase {
 /// Checks every object, and that the snapshot, the tides and the logs follow each other without gap
 /// or overlap.
 pub async fn verify(store: impl Into<Store>, progress: Arc<dyn Progress>) -> Result<Report> {
-    let store = store.into();
+    let verify = |store: Store| {
+        let (list, progress) = (store.known_list(), progress.clone());
+        async move {
+            let report = verify_once(&store, progress).await?;
+            // The new place of a move lacks what the old one had, and that is no damage.
+            let is_certain = report.problems.is_empty() || store.known_list() == list;
+            if is_certain { Ok(report) } else { Err(is_moving().into()) }
+        }
+    };
+    store.into().repeat_after_move(verify).await
+}
+
+async fn verify_once(store: &Store, progress: Arc<dyn Progress>) -> Result<Report> {
     store.check_places().await?;
     // Beside a silent place, a wait for a check after each absence would add up to seconds.
     let hasty = store.checking_later();
     let report = Box::pin(check_all(&hasty, progress.clone())).await;
     match hasty.have_checks_passed().await {
         true => report,
-        false => Box::pin(check_all(&store, progress)).await,
+        false => Box::pin(check_all(store, progress)).await,
     }
 }
 
@@ -161,7 +175,7 @@ async fn check_all(store: &Store, progress: Arc<dyn Progress>) -> Result<Report>
     }
     let database = walk.manifest.database;
     problems.iter_mut().for_each(|problem| problem.database = Some(database));
-    let other_databases = other_databases(store, database).await?;
+    let other_databases = store.retry(|| other_databases(store, database)).await?;
     let (tide, tides, segments) = (walk.head.tide, count_found(&tides), count_found(&segments));
     Ok(Report {
         tide,
@@ -178,6 +192,7 @@ async fn check_all(store: &Store, progress: Arc<dyn Progress>) -> Result<Report>
         is_moving,
         other_databases,
         unreached: store.unreached(),
+        gone_back: store.gone_back(),
         uncopied: counts,
         in_one_place: unproven.into_iter().map(|it| it.problem.key).collect(),
     })
@@ -202,7 +217,7 @@ pub(crate) async fn check_manifest(mut store: Store) -> Result<(Store, Option<Pr
             error => Problem::of(error)?,
         });
         if let Remains::Place(manifest) = Box::pin(Remains::read(store.home())).await? {
-            store = Store::from(&store.places().clone().in_quorum(&manifest, 0)?);
+            store = Store::from(&store.places().clone().in_quorum(&manifest, 0)?).retrying();
         }
     }
     if let Some(quorum) = store.quorum() {
@@ -213,10 +228,22 @@ pub(crate) async fn check_manifest(mut store: Store) -> Result<(Store, Option<Pr
     Ok((store, problem))
 }
 
-async fn other_databases(store: &Store, own: Nonce) -> Result<Vec<OtherDatabase>> {
+/// Those in the first place that answers.
+async fn other_databases(store: &Store, own: Nonce) -> Result<Vec<OtherDatabase>, BucketError> {
+    let mut places = Vec::from_iter(store.quorum().into_iter().flat_map(|it| it.places()));
+    places.sort_by_key(|it| store.is_left_out(it));
+    let first = places.first().map_or(store.home(), |it| it.bucket());
+    let mut found = others_in(first, own).await;
+    for place in places.iter().skip(1) {
+        if matches!(found, Err(BucketError::Unreachable(_))) {
+            found = others_in(place.bucket(), own).await;
+        }
+    }
+    found
+}
+
+async fn others_in(bucket: &Bucket, own: Nonce) -> Result<Vec<OtherDatabase>, BucketError> {
     let mut others = Vec::new();
-    let mut places = store.quorum().into_iter().flat_map(|it| it.places());
-    let bucket = places.find(|it| !store.is_left_out(it)).map_or(store.home(), |it| it.bucket());
     for id in bucket.stored_databases().await?.into_iter().filter(|&id| id != own) {
         let mut other = OtherDatabase { id, folders: Vec::new(), objects: 0, bytes: 0 };
         for folder in Prefix::OF_DATABASE {

@@ -32,7 +32,7 @@ pub(crate) struct Register {
 
 impl Register {
     pub async fn read(store: &Store, quorum: &Quorum) -> Result<Self> {
-        let published = store.ask(quorum, Kind::Read, read_published).await?;
+        let published = store.retry(|| store.ask(quorum, Kind::Read, read_published)).await?;
         // A new list's votes start empty, which would look like a loss.
         if let Some(newest) = intact(&published).max_by_key(|it| it.rank()) {
             refuse_during_move(newest)?;
@@ -42,9 +42,11 @@ impl Register {
             Some(key) => key,
             None => last_vote_key(store).await?.ok_or(BucketError::NoDatabase)?,
         };
-        let read = |key| store.ask(quorum, Kind::Read, move |place| read_vote(place, key));
+        let ask = |key| store.ask(quorum, Kind::Read, move |place| read_vote(place, key));
+        let read = |key| store.retry(move || ask(key));
         let [votes, twins] = key.with_twin().map(read);
-        let (votes, twins, unfit) = futures::try_join!(votes, twins, quorum.unfit_places())?;
+        let unfit = store.retry(|| quorum.unfit_places());
+        let (votes, twins, unfit) = futures::try_join!(votes, twins, unfit)?;
         let unfit = unfit.into_iter().filter(|it| it.1 == Unfit::GoneBack);
         let marks = quorum.mark_key();
         let gone_back = unfit.map(|(index, _)| (quorum.places()[index].clone(), marks)).collect();

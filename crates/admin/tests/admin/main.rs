@@ -8,6 +8,7 @@ mod changes;
 mod configure;
 mod create_quorum;
 mod cuts;
+mod disturbed;
 mod export;
 mod forced_promotion;
 mod identity;

@@ -199,7 +199,7 @@ async fn a_move_that_waits_for_a_damaged_log_ends_after_a_repair() {
 }
 
 /// As [`Stores::find`], with a `fourth` store for any other URL.
-async fn find_with(stores: &Stores, fourth: &InMemory) -> Places {
+pub async fn find_with(stores: &Stores, fourth: &InMemory) -> Places {
     let (stores, fourth) = (stores.clone(), Arc::new(fourth.clone()));
     let connect = move |url: &str| {
         stores.connect(url).or_else(|_| Ok(Bucket::new(fourth.clone(), Env::system(0))))
@@ -209,7 +209,7 @@ async fn find_with(stores: &Stores, fourth: &InMemory) -> Places {
     found.places(Places::new(found.bucket.clone(), move |it| connect(&it.url))).unwrap()
 }
 
-async fn assert_exported(places: &Places, saved: &[SavedRow]) {
+pub async fn assert_exported(places: &Places, saved: &[SavedRow]) {
     let (rows, _) = export_with(places, &Default::default(), Arc::new(())).await.unwrap();
     assert!(!saved.is_empty());
     for SavedRow { key, .. } in saved {

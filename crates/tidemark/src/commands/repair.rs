@@ -59,7 +59,7 @@ impl Args {
             if places.quorum().is_none() {
                 accept_manifest_from_before_upgrade(places.home()).await?;
             }
-            let store = Store::from(&places);
+            let store = Store::from(&places).retrying();
             if let Some(log) = self.restore_log {
                 let url = self.bucket.to_string();
                 return restore_log(&store, &url, log, self.forget_keys).await;

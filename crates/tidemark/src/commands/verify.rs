@@ -2,7 +2,7 @@
 
 use anyhow::{Result, bail};
 use indicatif::{HumanBytes, HumanCount};
-use tidemark_admin::verify::verify;
+use tidemark_admin::verify::{Damage, Problem, verify};
 use tidemark_bucket::Env;
 
 use crate::flags::BucketFlag;
@@ -45,8 +45,11 @@ impl Args {
                     other.folders.join(" "),
                 );
             }
-            for place in &report.unreached {
+            for place in report.unreached.difference(&report.gone_back) {
                 say!("The place {place} did not answer, and was not checked.");
+            }
+            for place in &report.gone_back {
+                say!("The place {place} has been emptied or rolled back, and was not checked.");
             }
             for (place, files) in &report.uncopied {
                 say!("The place {place} lacks {files} files. A compactor or `repair` copies them.");
@@ -94,6 +97,14 @@ impl Args {
                 _ if report.is_harmless => {
                     say!("The database needs none of these objects, and needs no repair.");
                     return Ok(());
+                }
+                [Problem { place: Some(place), damage: Damage::Missing, .. }]
+                    if report.gone_back.contains(place) =>
+                {
+                    bail!(
+                        "{place} no longer counts, so the database has no place to spare. Nothing is \
+                         found to be lost. A compactor replaces {place} once all places answer"
+                    )
                 }
                 [only] => format!("{} is", only.name()),
                 [first, more @ ..] => format!("{} and {} more are", first.name(), more.len()),
