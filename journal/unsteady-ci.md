@@ -11,5 +11,5 @@ We ran up to 16 mixes at once on ten cores, with the program that CI builds. Tha
 |---|---|---|
 | `short-mirrors` | A replica saved nothing for 10.6 to 14.8 s after its start, in 5 of 11 runs | [The judge was wrong](changed-tests.md#the-short-mixes). It is the likeliest cause of CI's failure, since a run under CI's load took 9.8 s. |
 | `short-quorum` | The forgery of an old strong read was not caught | [The forgery was wrong](changed-tests.md#the-short-mixes). |
-| `short-quorum` | `export` or `verify` failed | The product |
+| `short-quorum` | `export` or `verify` failed | The product: [a move that began meanwhile](bugs/commands_fail_when_a_move_begins.md), and [a queue of the command's own reads](bugs/commands_time_out_in_their_own_queue.md) |
 | `short-quorum` | Writes did not show for 90 s, once | The product |

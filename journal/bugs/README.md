@@ -48,6 +48,8 @@ script that first showed them on real processes. Such a script gives way to a re
 | [cold_reads_are_refused_late](cold_reads_are_refused_late.md) | On a throttling store, some cold reads waited half a second to be refused |
 | [cold_reads_use_up_descriptors](cold_reads_use_up_descriptors.md) | Cold reads used up the file descriptors, and the replica aborted |
 | [commands_abort_on_closed_output](commands_abort_on_closed_output.md) | Commands aborted if their output was closed |
+| [commands_fail_when_a_move_begins](commands_fail_when_a_move_begins.md) | `export` and `verify` failed when a compactor began to replace an emptied bucket |
+| [commands_time_out_in_their_own_queue](commands_time_out_in_their_own_queue.md) | `verify` said that no bucket answered, on a busy machine |
 | [compact_is_forgotten_during_a_merge](compact_is_forgotten_during_a_merge.md) | `configure --compact` was forgotten during a merge |
 | [compactor_that_cannot_merge_stays](compactor_that_cannot_merge_stays.md) | A compactor whose merges all failed kept its job, and the snapshot grew without bound |
 | [compactor_that_cannot_put_stops_replica](compactor_that_cannot_put_stops_replica.md) | A compactor that could not store tides kept asking a healthy replica to stop |

@@ -65,6 +65,7 @@ pub use self::finding::{Finding, LostWrites, Remedy};
 use self::ledger::Ledger;
 use self::reports::{announce, announce_in};
 use crate::Store;
+use crate::store::ReplacementWait;
 use crate::verify::{Damage, History, check_manifest};
 use crate::walk::Walk;
 use crate::{Progress, Result};
@@ -105,20 +106,32 @@ pub async fn repair(
     if consent > Consent::PlanOnly {
         findings = places::give_up_silent_place(&store).await?;
     }
-    findings.extend(repair_objects(store, consent, progress).await?);
-    Ok(findings)
+    let mut wait = ReplacementWait::default();
+    loop {
+        match repair_objects(store.clone(), consent, &mut wait, progress.clone()).await {
+            // Otherwise the findings that were applied would go unmentioned.
+            Err(error) if consent == Consent::PlanOnly => wait.pause(&store, error).await?,
+            found => return Ok(findings.into_iter().chain(found?).collect()),
+        }
+    }
 }
 
 #[crate::boxed]
 async fn repair_objects(
     store: Store,
     consent: Consent,
+    wait: &mut ReplacementWait,
     progress: Arc<dyn Progress>,
 ) -> Result<Vec<Finding>> {
     let accept_loss = consent > Consent::PlanOnly;
     let mut findings: Vec<Finding> = Vec::new();
     let (mut shown, mut replans, ledger) = (None, 0, Ledger::default());
-    let (store, problem) = &check_manifest(store).await?;
+    let (store, problem) = &loop {
+        match check_manifest(store.clone()).await {
+            Ok(checked) => break checked,
+            Err(error) => wait.pause(&store, error).await?,
+        }
+    };
     if let Some((problem, quorum)) = problem.clone().zip(store.quorum()) {
         findings
             .push(places::choose_manifest(store, quorum, problem, accept_loss, &*progress).await?);

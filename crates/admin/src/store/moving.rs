@@ -8,11 +8,13 @@
 //! itself. What was read in one list shows no absence in the next, so the reader then begins again.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::try_join;
 use tidemark_bucket::format::{Manifest, PlaceList};
 use tidemark_bucket::{Error, Result};
 use tidemark_places::{Kind, Place, Quorum};
+use tokio::time::{Instant, sleep};
 
 use super::{Chain, Store};
 
@@ -20,6 +22,9 @@ const IS_MOVING: &str =
     "the database is moving to other places; run this again when that has ended";
 /// A move changes the list twice: when it begins, and when it ends.
 const MAX_ATTEMPTS: usize = 8;
+/// With the default settings, a compactor needs about 20 s for a replacement.
+const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(30);
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The other list of a move.
 #[derive(Clone)]
@@ -49,6 +54,33 @@ pub(crate) fn is_moving() -> Error {
 /// Whether `error` is that of [`refuse_during_move`].
 pub(crate) fn is_due_to_move(error: &Error) -> bool {
     matches!(error, Error::Misconfigured(why) if why == IS_MOVING)
+}
+
+/// Lets a command that cannot work in two lists wait until a compactor has replaced a place.
+#[derive(Default)]
+pub(crate) struct ReplacementWait {
+    began: Option<Instant>,
+}
+
+impl ReplacementWait {
+    /// Pauses before another attempt, if a replacement has caused `error`. Otherwise returns that.
+    pub async fn pause(&mut self, store: &Store, error: crate::Error) -> crate::Result<()> {
+        if !matches!(&error, crate::Error::Bucket(it) if is_due_to_move(it)) {
+            return Err(error);
+        }
+        let list = &store.manifest().await?.places;
+        let is_over = self.began.is_some_and(|it| it.elapsed() > REPLACEMENT_TIMEOUT);
+        if is_over || list.is_moving() && !list.is_replacing() {
+            return Err(error);
+        }
+        self.began.get_or_insert_with(|| {
+            tracing::warn!("waiting for a compactor to finish replacing an emptied place");
+            Instant::now()
+        });
+        store.quorum().iter().flat_map(|it| it.places()).for_each(|it| store.take_back(it));
+        sleep(POLL_INTERVAL).await;
+        Ok(())
+    }
 }
 
 impl Store {

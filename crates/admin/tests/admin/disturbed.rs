@@ -96,6 +96,27 @@ async fn commands_work_while_a_compactor_replaces_an_emptied_place() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn repair_waits_for_a_replacement_and_gives_up_without_a_compactor() {
+    let rig = Rig::new().await;
+    roll_back(&rig.stores[2], &InMemory::new()).await;
+    rig.connect().quorum().unwrap().begin_replacement(&mut Nonce(9)).await.unwrap();
+    let error = repair(&rig.connect(), true, Arc::new(())).await.unwrap_err();
+    assert!(error.to_string().contains("is moving to other places"), "{error}");
+
+    let (stores, compactor, _replica) = quorum(Settings::DEFAULT).await;
+    roll_back(&stores.0[2], &InMemory::new()).await;
+    let start = async |step: u64| {
+        sleep(ms(300 * step)).await;
+        repair(&stores.find(0).await.unwrap(), false, Arc::new(())).await.unwrap()
+    };
+    let plans = join_all((0..20).map(start)).await;
+    assert!(plans.iter().flatten().all(|it| !it.problem.needed), "{plans:?}");
+    let manifest = stores.find(0).await.unwrap().home().manifest().await.unwrap().value;
+    assert_eq!(manifest.places.version, 2);
+    drop(compactor);
+}
+
+#[tokio::test(start_paused = true)]
 async fn verify_says_that_an_emptied_place_has_gone_back_and_a_silent_one_has_not() {
     let rig = Rig::new().await;
     rig.cut_off(Some(1));
