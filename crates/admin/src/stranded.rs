@@ -46,6 +46,12 @@ impl KeptWrite {
 
 /// Finds the kept writes of every log.
 pub async fn find(store: &Store) -> Result<Vec<KeptWrites>> {
+    store.outside_replacement(|| find_now(store)).await
+}
+
+/// As [`find`], but fails if a move has begun that `store` does not read across.
+#[crate::boxed]
+pub(crate) async fn find_now(store: &Store) -> Result<Vec<KeptWrites>> {
     let (logs, copies) = futures::try_join!(store.list(Prefix::Logs), store.list(Prefix::Copies))?;
     let mut later_ends = LogEnds::default();
     let walk = Walk::to_end(store, &mut later_ends).await?;

@@ -65,10 +65,10 @@ pub use self::finding::{Finding, LostWrites, Remedy};
 use self::ledger::Ledger;
 use self::reports::{announce, announce_in};
 use crate::Store;
-use crate::store::ReplacementWait;
+use crate::store::is_due_to_move;
 use crate::verify::{Damage, History, check_manifest};
 use crate::walk::Walk;
-use crate::{Progress, Result};
+use crate::{Error, Progress, Result};
 
 /// How often the plan is made again because a log has changed. After that the operator is told.
 const MAX_REPLANS: usize = 4;
@@ -106,32 +106,20 @@ pub async fn repair(
     if consent > Consent::PlanOnly {
         findings = places::give_up_silent_place(&store).await?;
     }
-    let mut wait = ReplacementWait::default();
-    loop {
-        match repair_objects(store.clone(), consent, &mut wait, progress.clone()).await {
-            // Otherwise the findings that were applied would go unmentioned.
-            Err(error) if consent == Consent::PlanOnly => wait.pause(&store, error).await?,
-            found => return Ok(findings.into_iter().chain(found?).collect()),
-        }
-    }
+    findings.extend(repair_objects(store, consent, progress).await?);
+    Ok(findings)
 }
 
 #[crate::boxed]
 async fn repair_objects(
     store: Store,
     consent: Consent,
-    wait: &mut ReplacementWait,
     progress: Arc<dyn Progress>,
 ) -> Result<Vec<Finding>> {
     let accept_loss = consent > Consent::PlanOnly;
     let mut findings: Vec<Finding> = Vec::new();
     let (mut shown, mut replans, ledger) = (None, 0, Ledger::default());
-    let (store, problem) = &loop {
-        match check_manifest(store.clone()).await {
-            Ok(checked) => break checked,
-            Err(error) => wait.pause(&store, error).await?,
-        }
-    };
+    let (store, problem) = &store.outside_replacement(|| check_manifest(store.clone())).await?;
     if let Some((problem, quorum)) = problem.clone().zip(store.quorum()) {
         findings
             .push(places::choose_manifest(store, quorum, problem, accept_loss, &*progress).await?);
@@ -158,7 +146,8 @@ async fn repair_objects(
     // The history comes first: damage there stalls the whole database, and the files take long to
     // read.
     loop {
-        let history = History::check(store, &*progress).await?;
+        let check = || History::check(store, &*progress);
+        let history = store.outside_replacement(check).await?;
         if let Some(finding) =
             manifest::restore_later(store, &history, accept_loss, &*progress).await?
         {
@@ -186,7 +175,17 @@ async fn repair_objects(
                 findings.retain(|it| it.problem.key != finding.problem.key || it.applied);
                 findings.push(finding);
             }
-            findings.extend(places::restore_places(store, &history, accept_loss).await?);
+            let restored = match places::restore_places(store, &history, accept_loss).await {
+                // This step gives nothing up, so it may be repeated without a new plan.
+                Err(Error::Bucket(error)) if is_due_to_move(&error) => {
+                    let again = || async {
+                        places::restore_places(store, &check().await?, accept_loss).await
+                    };
+                    Box::pin(store.outside_replacement(again)).await
+                }
+                restored => restored,
+            };
+            findings.extend(restored?);
             break;
         }
     }

@@ -35,7 +35,7 @@ pub(crate) use self::files::FileCopy;
 pub(crate) use self::logs::Chain;
 pub(crate) use self::merge::{Holding, Object};
 use self::moving::OtherList;
-pub(crate) use self::moving::{ReplacementWait, is_due_to_move, is_moving, refuse_during_move};
+pub(crate) use self::moving::{is_due_to_move, is_moving, refuse_during_move};
 use self::retries::Retries;
 
 /// No region is this far away, so the only place that never answers sooner counts as silent.

@@ -56,33 +56,6 @@ pub(crate) fn is_due_to_move(error: &Error) -> bool {
     matches!(error, Error::Misconfigured(why) if why == IS_MOVING)
 }
 
-/// Lets a command that cannot work in two lists wait until a compactor has replaced a place.
-#[derive(Default)]
-pub(crate) struct ReplacementWait {
-    began: Option<Instant>,
-}
-
-impl ReplacementWait {
-    /// Pauses before another attempt, if a replacement has caused `error`. Otherwise returns that.
-    pub async fn pause(&mut self, store: &Store, error: crate::Error) -> crate::Result<()> {
-        if !matches!(&error, crate::Error::Bucket(it) if is_due_to_move(it)) {
-            return Err(error);
-        }
-        let list = &store.manifest().await?.places;
-        let is_over = self.began.is_some_and(|it| it.elapsed() > REPLACEMENT_TIMEOUT);
-        if is_over || list.is_moving() && !list.is_replacing() {
-            return Err(error);
-        }
-        self.began.get_or_insert_with(|| {
-            tracing::warn!("waiting for a compactor to finish replacing an emptied place");
-            Instant::now()
-        });
-        store.quorum().iter().flat_map(|it| it.places()).for_each(|it| store.take_back(it));
-        sleep(POLL_INTERVAL).await;
-        Ok(())
-    }
-}
-
 impl Store {
     /// Runs `read` with a [retrying](Self::retrying) store that also works during a move, and runs it
     /// again if it fails while a move begins or ends.
@@ -113,6 +86,31 @@ impl Store {
             tracing::info!("a move has begun or ended, so the reading begins again");
         }
         Err(is_moving().into())
+    }
+
+    /// Runs a `step` that cannot work in two lists. While a compactor replaces a place, it is repeated.
+    pub(crate) async fn outside_replacement<T, F: Future<Output = crate::Result<T>>>(
+        &self,
+        step: impl Fn() -> F,
+    ) -> crate::Result<T> {
+        let mut deadline = None;
+        loop {
+            match step().await {
+                Err(crate::Error::Bucket(error)) if is_due_to_move(&error) => {}
+                result => return result,
+            }
+            let list = &self.manifest().await?.places;
+            let is_late = deadline.is_some_and(|it| Instant::now() > it);
+            if is_late || list.is_moving() && !list.is_replacing() {
+                return Err(is_moving().into());
+            }
+            deadline.get_or_insert_with(|| {
+                tracing::warn!("waiting for a compactor to finish replacing an emptied place");
+                Instant::now() + REPLACEMENT_TIMEOUT
+            });
+            self.quorum().iter().flat_map(|it| it.places()).for_each(|it| self.take_back(it));
+            sleep(POLL_INTERVAL).await;
+        }
     }
 
     /// The newest list of places that this process has seen, if that is a quorum.

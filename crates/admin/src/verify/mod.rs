@@ -136,7 +136,7 @@ async fn check_all(store: &Store, progress: Arc<dyn Progress>) -> Result<Report>
         return Ok(Report { problems: vec![problem], ..Report::default() });
     }
     let (history, kept_writes) =
-        futures::try_join!(History::check(store, &*progress), Box::pin(stranded::find(store)))?;
+        futures::try_join!(History::check(store, &*progress), stranded::find_now(store))?;
     let mut is_harmless = true;
     for problem in &history.problems {
         is_harmless = is_harmless && history.is_harmless(store, problem).await?;

@@ -14,6 +14,7 @@ use tidemark_admin::verify::verify;
 use tidemark_bucket::format::Settings;
 use tidemark_bucket::{Address, Bucket, Env, Nonce};
 use tidemark_places::{Places, find_database};
+use tidemark_replica::Replica;
 use tokio::time::{Instant, sleep};
 
 use crate::quorum_places::{assert_exported, quorum, roll_back};
@@ -23,6 +24,21 @@ use crate::three_stores::{SavedRow, Stores, place, write_rows};
 
 const fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
+}
+
+const QUICK: Settings =
+    Settings { snapshot_every: ms(2000), keep: Duration::ZERO, ..Settings::DEFAULT };
+
+/// Writes until the compactor has replaced the place. It begins with that in the first 7 s.
+async fn empty_sydney_under_load(stores: &Stores, replica: &Replica) {
+    roll_back(&stores.0[2], &InMemory::new()).await;
+    let list = async || {
+        stores.find(0).await.unwrap().home().manifest().await.unwrap().value.places.clone()
+    };
+    write_rows(replica, "b", 7).await;
+    assert_eq!(list().await.version, 2);
+    write_rows(replica, "c", 15).await;
+    assert!(!list().await.is_moving());
 }
 
 /// Runs `verify`, `export` and `snapshot create`, each as a new process, and checks their results.
@@ -76,20 +92,16 @@ async fn commands_work_at_whichever_step_a_replacement_begins() {
 
 #[tokio::test(start_paused = true)]
 async fn commands_work_while_a_compactor_replaces_an_emptied_place() {
-    let settings = Settings { snapshot_every: ms(2000), keep: Duration::ZERO, ..Settings::DEFAULT };
-    let (stores, _compactor, replica) = quorum(settings).await;
+    let (stores, _compactor, replica) = quorum(QUICK).await;
     let saved = write_rows(&replica, "a", 1).await;
-    roll_back(&stores.0[2], &InMemory::new()).await;
     let start = async |step: u64| {
         sleep(ms(400 * step)).await;
         let name = format!("s{step}");
         run_commands(&stores, &saved, step.is_multiple_of(5).then_some(&name)).await;
     };
-    tokio::join!(write_rows(&replica, "b", 14), join_all((0..30).map(start)));
+    tokio::join!(empty_sydney_under_load(&stores, &replica), join_all((0..30).map(start)));
     sleep(Duration::from_secs(30)).await;
     let places = stores.find(0).await.unwrap();
-    let list = places.home().manifest().await.unwrap().value.places.clone();
-    assert!(list.version == 2 && !list.is_moving(), "{list:?}");
     for step in (0..30).step_by(5) {
         assert_snapshot_has(&places, &format!("s{step}"), &saved).await;
     }
@@ -103,17 +115,16 @@ async fn repair_waits_for_a_replacement_and_gives_up_without_a_compactor() {
     let error = repair(&rig.connect(), true, Arc::new(())).await.unwrap_err();
     assert!(error.to_string().contains("is moving to other places"), "{error}");
 
-    let (stores, compactor, _replica) = quorum(Settings::DEFAULT).await;
-    roll_back(&stores.0[2], &InMemory::new()).await;
+    let (stores, _compactor, replica) = quorum(QUICK).await;
+    let saved = write_rows(&replica, "a", 1).await;
     let start = async |step: u64| {
-        sleep(ms(300 * step)).await;
-        repair(&stores.find(0).await.unwrap(), false, Arc::new(())).await.unwrap()
+        sleep(ms(400 * step)).await;
+        let places = stores.find(0).await.unwrap();
+        let findings = repair(&places, step.is_multiple_of(2), Arc::new(())).await.unwrap();
+        assert!(findings.iter().all(|it| !it.problem.needed), "{findings:?}");
     };
-    let plans = join_all((0..20).map(start)).await;
-    assert!(plans.iter().flatten().all(|it| !it.problem.needed), "{plans:?}");
-    let manifest = stores.find(0).await.unwrap().home().manifest().await.unwrap().value;
-    assert_eq!(manifest.places.version, 2);
-    drop(compactor);
+    tokio::join!(empty_sydney_under_load(&stores, &replica), join_all((0..20).map(start)));
+    assert_exported(&stores.find(0).await.unwrap(), &saved).await;
 }
 
 #[tokio::test(start_paused = true)]
