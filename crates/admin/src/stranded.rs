@@ -46,6 +46,12 @@ impl KeptWrite {
 
 /// Finds the kept writes of every log.
 pub async fn find(store: &Store) -> Result<Vec<KeptWrites>> {
+    store.outside_replacement(|| find_now(store)).await
+}
+
+/// As [`find`], but fails if a move has begun that `store` does not read across.
+#[crate::boxed]
+pub(crate) async fn find_now(store: &Store) -> Result<Vec<KeptWrites>> {
     let (logs, copies) = futures::try_join!(store.list(Prefix::Logs), store.list(Prefix::Copies))?;
     let mut later_ends = LogEnds::default();
     let walk = Walk::to_end(store, &mut later_ends).await?;
@@ -57,7 +63,8 @@ pub async fn find(store: &Store) -> Result<Vec<KeptWrites>> {
     let listed = logs.into_iter().chain(copies).filter(|it| may_be_segment(it.size));
     let mut kept = Vec::new();
     for (log, slots) in Stranded::among(listed.map(|it| it.key), gathered) {
-        let stranded = Stranded::read(store.places(), (log, ends.of(log)), slots).await?;
+        let read = || Stranded::read(store.places(), (log, ends.of(log)), slots.clone());
+        let stranded = store.retry(read).await?;
         kept.extend((stranded.was_saved() != WasSaved::No).then_some(KeptWrites(stranded)));
     }
     Ok(kept)

@@ -65,9 +65,10 @@ pub use self::finding::{Finding, LostWrites, Remedy};
 use self::ledger::Ledger;
 use self::reports::{announce, announce_in};
 use crate::Store;
+use crate::store::is_due_to_move;
 use crate::verify::{Damage, History, check_manifest};
 use crate::walk::Walk;
-use crate::{Progress, Result};
+use crate::{Error, Progress, Result};
 
 /// How often the plan is made again because a log has changed. After that the operator is told.
 const MAX_REPLANS: usize = 4;
@@ -99,7 +100,7 @@ pub async fn repair(
     consent: impl Into<Consent>,
     progress: Arc<dyn Progress>,
 ) -> Result<Vec<Finding>> {
-    let (store, consent) = (store.into(), consent.into());
+    let (store, consent) = (store.into().retrying(), consent.into());
     store.check_places().await?;
     let mut findings = Vec::new();
     if consent > Consent::PlanOnly {
@@ -118,7 +119,7 @@ async fn repair_objects(
     let accept_loss = consent > Consent::PlanOnly;
     let mut findings: Vec<Finding> = Vec::new();
     let (mut shown, mut replans, ledger) = (None, 0, Ledger::default());
-    let (store, problem) = &check_manifest(store).await?;
+    let (store, problem) = &store.outside_replacement(|| check_manifest(store.clone())).await?;
     if let Some((problem, quorum)) = problem.clone().zip(store.quorum()) {
         findings
             .push(places::choose_manifest(store, quorum, problem, accept_loss, &*progress).await?);
@@ -145,7 +146,8 @@ async fn repair_objects(
     // The history comes first: damage there stalls the whole database, and the files take long to
     // read.
     loop {
-        let history = History::check(store, &*progress).await?;
+        let check = || History::check(store, &*progress);
+        let history = store.outside_replacement(check).await?;
         if let Some(finding) =
             manifest::restore_later(store, &history, accept_loss, &*progress).await?
         {
@@ -173,7 +175,17 @@ async fn repair_objects(
                 findings.retain(|it| it.problem.key != finding.problem.key || it.applied);
                 findings.push(finding);
             }
-            findings.extend(places::restore_places(store, &history, accept_loss).await?);
+            let restored = match places::restore_places(store, &history, accept_loss).await {
+                // This step gives nothing up, so it may be repeated without a new plan.
+                Err(Error::Bucket(error)) if is_due_to_move(&error) => {
+                    let again = || async {
+                        places::restore_places(store, &check().await?, accept_loss).await
+                    };
+                    Box::pin(store.outside_replacement(again)).await
+                }
+                restored => restored,
+            };
+            findings.extend(restored?);
             break;
         }
     }
