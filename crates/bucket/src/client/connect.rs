@@ -15,6 +15,7 @@ use url::Url;
 
 use super::counters::Counters;
 use super::credentials::Credentials;
+use super::direct::{DirectConnector, DirectReads};
 use super::express::DirectoryBucket;
 use super::hedge::Sender;
 use super::pool::{Connector, Descriptors, PoolContext, UserFileConnector};
@@ -124,14 +125,16 @@ impl Bucket {
             descriptors,
             signer: None,
         };
-        let store = open(url, variables, &env, &context, &credentials).map_err(|why| {
-            Error::Misconfigured(format!(
-                "cannot use the bucket `{url}`: {why}. A bucket looks like s3://name/prefix, \
+        let (store, direct_reads) =
+            open(url, variables, &env, &context, &credentials).map_err(|why| {
+                Error::Misconfigured(format!(
+                    "cannot use the bucket `{url}`: {why}. A bucket looks like s3://name/prefix, \
                  gs://name/prefix or az://container/prefix"
-            ))
-        })?;
+                ))
+            })?;
         let shared = Shared {
             store,
+            direct_reads,
             env,
             sender,
             clock: Some(context.clock),
@@ -319,7 +322,8 @@ fn open(
     env: &Env,
     context: &PoolContext,
     credentials: &Credentials,
-) -> Result<Arc<dyn ObjectStore>, Box<dyn std::error::Error>> {
+) -> Result<(Arc<dyn ObjectStore>, Option<DirectReads>), Box<dyn std::error::Error>> {
+    let has_own_signer;
     // The three builders have the same methods, but no trait in common.
     macro_rules! build {
         ($builder:expr, $key:ident, $sign:expr) => {
@@ -335,8 +339,10 @@ fn open(
             let credentials = credentials.provider(Box::new(new_source), env)?;
             let (builder, signer) =
                 $sign(builder.with_credentials(credentials.clone()), credentials);
+            let context = PoolContext { signer, ..context.clone() };
+            has_own_signer = context.signer.is_some();
             let builder = builder
-                .with_http_connector(Connector::Pooled(PoolContext { signer, ..context.clone() }))
+                .with_http_connector(DirectConnector(Connector::Pooled(context)))
                 .with_config($key::Client(TIMEOUT.0), TIMEOUT.1);
             Box::new(builder.build()?)
         }};
@@ -360,7 +366,9 @@ fn open(
         }
         _ => return Err("that kind of store has no compare-and-swap".into()),
     };
-    Ok(Arc::new(PrefixStore::new(store, prefix)))
+    let store = Arc::new(PrefixStore::new(store, prefix));
+    let direct_reads = has_own_signer.then(|| DirectReads::of(&*store)).flatten();
+    Ok((store, direct_reads))
 }
 
 #[cfg(test)]

@@ -6,7 +6,7 @@
 //! own earlier attempt. Only success is certain, and callers must allow for that (rule L2 in
 //! `docs/protocol.md`).
 //!
-//! - `read` has GET and HEAD, and `write` has PUT and DELETE.
+//! - `read` has GET and HEAD, `direct` their fast path, and `write` has PUT and DELETE.
 //! - `hedge` sends the attempts of a request, and `class` says what kind of request it is.
 //! - `upload` and `download` hedge large bodies, by their progress.
 //! - `race` stores a busy fleet's tides with several PUTs at once.
@@ -36,6 +36,7 @@ mod credentials;
 mod damage;
 mod database;
 mod date;
+mod direct;
 mod download;
 mod express;
 mod hedge;
@@ -140,6 +141,7 @@ pub struct Bucket {
 
 struct Shared {
     store: Arc<dyn ObjectStore>,
+    direct_reads: Option<direct::DirectReads>,
     env: Env,
     sender: Sender,
     /// Absent for a store that is not reached by HTTP.
@@ -203,6 +205,7 @@ impl Bucket {
         let sender = Sender::new(env.clone(), (!is_local).then(Arc::default));
         let shared = Shared {
             store,
+            direct_reads: None,
             env,
             sender,
             clock,

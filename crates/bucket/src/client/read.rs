@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use object_store::path::Path;
-use object_store::{GetOptions, ObjectStoreExt};
+use object_store::{GetOptions, GetResult, ObjectStoreExt};
 use tokio::time::Instant;
 
 use super::class::RequestClass;
@@ -70,7 +70,7 @@ impl Bucket {
         let (path, mut options) = (self.path(key).await?, GetOptions::new().with_head(true));
         options.extensions.insert(pool::ExpectsObject);
         let attempt = || async {
-            match self.shared.store.get_opts(&path, options.clone()).await {
+            match self.get_once(&path, options.clone()).await {
                 Err(object_store::Error::NotFound { .. }) => Ok(None),
                 other => Ok(Some(other?.meta.size)),
             }
@@ -93,7 +93,7 @@ impl Bucket {
     async fn size_of(&self, path: &Path) -> object_store::Result<u64> {
         if self.shared.is_http {
             let options = GetOptions { range: Some((0..1).into()), ..GetOptions::default() };
-            match self.shared.store.get_opts(path, options).await {
+            match self.get_once(path, options).await {
                 // An empty object has no first byte.
                 Err(error @ object_store::Error::Generic { .. }) if is_about_range(&error) => {}
                 answer => return Ok(answer?.meta.size),
@@ -118,6 +118,18 @@ impl Bucket {
         }
     }
 
+    /// One GET or HEAD, with no timeout or retry.
+    pub(super) async fn get_once(
+        &self,
+        path: &Path,
+        options: GetOptions,
+    ) -> object_store::Result<GetResult> {
+        match &self.shared.direct_reads {
+            Some(direct) => Box::pin(direct.get(&*self.shared.store, path, options)).await,
+            None => self.shared.store.get_opts(path, options).await,
+        }
+    }
+
     pub(super) async fn fetch(&self, key: ObjectKey, options: GetOptions) -> Result<Fetched> {
         self.fetch_if(key, options, |_| true).await
     }
@@ -130,7 +142,7 @@ impl Bucket {
     ) -> Result<Fetched> {
         let path = self.path(key).await?;
         let attempt = || async {
-            match self.shared.store.get_opts(&path, options.clone()).await {
+            match self.get_once(&path, options.clone()).await {
                 Ok(answer) => Ok(Ok(answer)),
                 Err(object_store::Error::NotFound { .. }) => Ok(Err(Fetched::Missing)),
                 Err(object_store::Error::NotModified { .. }) => Ok(Err(Fetched::Unchanged)),
