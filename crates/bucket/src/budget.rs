@@ -14,7 +14,7 @@ use tokio::time::Instant;
 /// many requests in flight.
 pub const MIN_GAP: Duration = Duration::from_millis(25);
 /// A tide's PUTs take this many writes to pay for, and each replica's GETs of it this many more.
-const WRITES_PER_TIDE: usize = 900;
+const WRITES_PER_TIDE: usize = 860;
 const WRITES_PER_TIDE_READER: usize = 8;
 /// So many writes in a segment pay for one extra PUT of it. A far replica gets twice as many PUTs, since
 /// its writes are the last to show.

@@ -316,13 +316,15 @@ fn with_signer(
     )
 }
 
+type OpenedStore = (Arc<dyn ObjectStore>, Option<DirectReads>);
+
 fn open(
     url: &str,
     variables: &Variables,
     env: &Env,
     context: &PoolContext,
     credentials: &Credentials,
-) -> Result<(Arc<dyn ObjectStore>, Option<DirectReads>), Box<dyn std::error::Error>> {
+) -> Result<OpenedStore, Box<dyn std::error::Error>> {
     let has_own_signer;
     // The three builders have the same methods, but no trait in common.
     macro_rules! build {
