@@ -1761,6 +1761,8 @@ Second reader: the first two are stricter. The last three are **weaker,** and no
 - A run ends at its first violation. So seed 47 no longer has its rows compared at the end, and a later loss in it would pass.
 - The two scripts get one try, and may either show or pass. So they can fail CI only by crashing, and the regression of 10 runs in 12 would now go unnoticed.
 
+The script of the tokens is **restored,** unchanged, after [a fix of the system](bugs/one_token_takes_the_memory_for_waiting_writes.md#the-send-window).
+
 ## A reading of all that had none
 
 The reader wrote none of these. It read each test as it is at `290b88bb`, with its changes, and ran none. The first five are the timing tests that were looser in the last release.
@@ -1792,5 +1794,37 @@ The reader wrote none of these. It read each test as it is at `290b88bb`, with i
 Second reader: the forgeries are as strict, and so is the excuse for an exit, which needs the message, the fault and no answer before it. The old judge did contradict the manual, and replicas with the flag keep its deadline.
 For the others it is **looser than the manual.** One excuse runs from the start to the end of the last fault of any mirror before the first answer, so it covers the healthy time between faults.
 A mirror that is only slow, emptied, or cut off from another region counts too. So a replica without the flag that is slow to start is caught only after the mirrors' last fault. Its answers are judged as before.
+The excuse now ends after 3 s without a fault, and an emptied mirror no longer counts. The reader agrees with that.
 
 After that reading, the excuse ends at the first 3 s in which neither a mirror nor the replica has a fault, and an emptied mirror gives none. The five runs that the old judge had failed still pass.
+
+## Three errors of the judges
+
+An independent check met these with fresh seeds. The old judges contradicted the manual, and the records were judged again, with no new run. This has had no second reader yet.
+
+| Judge | What differs | Strictness |
+|---|---|---|
+| `row_deleted` (`upgrade` 71024, `wrong-clocks` 71047) | A dated key excused no refusal if the replica had already shown the delete. By rule W10 only the session's token counts, and now only that does. | Looser by that case, which is the rule's purpose. The same record is caught if the write is given a token that covers the delete. |
+| `shapes` and `forms` (`upgrade` 71023) | An old replica that wakes after the upgrade calls a new replica's token `invalid`, for half a second before it exits. That is now accepted, if a new process has answered that session before. | Looser for old processes only. The same record is caught if the error comes from a new process, or before the upgrade. |
+| `was_denied_a_mirror` | It raised an exception for a crash before the node's first start, as in the forgery of L7. | The same |
+
+## Delayed writes, and the two swaps of an upgrade
+
+| Test | What differs | Strictness |
+|---|---|---|
+| `delayed_write_revives_a_row.py` | It was expected to fail, and must now pass. | Stricter |
+| `a_write_with_a_dated_key_undoes_no_delete_that_came_while_it_was_delayed` | It also waits for 400 s. | Stricter |
+| `upgrade_misses_a_place_that_still_counts.py`, case `killed` | It kills the command when that has changed the format, which is now at its second manifest. `upgrade_is_killed_beside_an_old_replica.py` kills it at the first. | The same |
+
+Second reader: the two scripts of the upgrade are as strict. Neither reaches a fence that finds a lost object.
+
+## Forced promotions on real processes
+
+The mix `forced-promotion` had not been run on format 5, and failed (seed 71110). It expected the old processes to go on, and `places set` to bring the old database back.
+[The manual](../docs/places.md#by-force) now says that the new compactors close the old home. This has had no second reader yet.
+
+| Test | What differs | Strictness |
+|---|---|---|
+| `forced-promotion` | Every old process must have stopped 25 s after the fault. The old database is brought back by `places promote --accept-loss`, and must still have every write that it saved. | Stricter about stopping. The checks of data are the same. |
+| That mix and `last-place` | The old processes may exit from the promotion on. Their deadlines are suspended from then, and no longer only from the fault's end. | Looser by those seconds, for the old database only |
+| The same | The old token is fetched before the fault. In seed 71121 the replica had exited, so a write without a token was expected to fail. | Stricter: there must be a token. |

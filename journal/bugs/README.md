@@ -94,7 +94,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [delayed_load_refills_counters_at_zero](delayed_load_refills_counters_at_zero.md) | A delayed write of `load` refilled counters that were back at zero |
 | [delayed_promotion_stops_the_home_after_its_undo](delayed_promotion_stops_the_home_after_its_undo.md) | A delayed promotion stopped the database after its undo |
 | [delayed_seal_drops_later_writes](delayed_seal_drops_later_writes.md) | A seal that landed in a hole dropped every later write |
-| [delayed_write_revives_a_row](delayed_write_revives_a_row.md) | Partly open: a write that the network delays brings back a deleted row |
+| [delayed_write_revives_a_row](delayed_write_revives_a_row.md) | A write that the network delayed brought back a deleted row |
 | [delete_prefix_deletes_newer_rows](delete_prefix_deletes_newer_rows.md) | `delete --prefix` deleted rows that were saved after it began |
 | [delete_prefix_erases_a_write_at_its_own_replica](delete_prefix_erases_a_write_at_its_own_replica.md) | `delete --prefix` erased a write at its own replica |
 | [delete_prefix_fails_beside_writes](delete_prefix_fails_beside_writes.md) | `delete --prefix` stopped beside other writes |
@@ -132,6 +132,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [far_reader_waits_for_its_own_manifest](far_reader_waits_for_its_own_manifest.md) | A far reader waited for its own place to get a new term |
 | [far_replica_checks_its_disk_too_slowly](far_replica_checks_its_disk_too_slowly.md) | While LIST failed, a far replica spent 6 s checking its disk |
 | [far_replica_follows_a_takeover_late](far_replica_follows_a_takeover_late.md) | A far replica followed a takeover later than it had to |
+| [far_replica_is_not_ready_after_a_takeover](far_replica_is_not_ready_after_a_takeover.md) | A far replica refused writes for a moment after a takeover |
 | [far_replica_never_looks_ahead](far_replica_never_looks_ahead.md) | A far replica whose GETs all hit refused writes for seconds |
 | [far_replica_replays_too_long](far_replica_replays_too_long.md) | A far replica needed 16 s to read a minute of tides |
 | [far_replica_restores_a_tide_too_slowly](far_replica_restores_a_tide_too_slowly.md) | A far replica refused writes while it restored a damaged tide |
@@ -154,6 +155,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [fresh_answer_lacks_old_write](fresh_answer_lacks_old_write.md) | An answer was fresh although nobody had gathered for seconds |
 | [frozen_socket_revives_rows](frozen_socket_revives_rows.md) | Writes that waited in a paused replica's sockets brought deleted rows back |
 | [gap_grows_unannounced_after_an_offer](gap_grows_unannounced_after_an_offer.md) | A gatherer was replaced because its gap grew during an offer |
+| [garbled_downloads_raise_an_alarm](garbled_downloads_raise_an_alarm.md) | Two garbled downloads in a row had an intact object reported as damaged |
 | [garbled_read_rolls_a_place_back](garbled_read_rolls_a_place_back.md) | Two garbled downloads made a process put an older manifest over a newer one |
 | [gateway_404_fools_strong_read](gateway_404_fools_strong_read.md) | A strong read missed a saved write while a gateway answered 404 |
 | [gateway_404_stops_processes](gateway_404_stops_processes.md) | Processes exited while one gateway answered 404 |
@@ -424,6 +426,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [second_rebuild_counts_key_twice](second_rebuild_counts_key_twice.md) | A second repair of the tides counted a keyed write twice |
 | [second_restore_counts_key_twice](second_restore_counts_key_twice.md) | A keyed write counted twice after a second restore |
 | [second_session_header_is_ignored](second_session_header_is_ignored.md) | A second session header was ignored |
+| [segment_in_a_silent_place_stalls_every_log](segment_in_a_silent_place_stalls_every_log.md) | A dead replica's last segments in a rolled back or slow place stopped a quorum for 90 s |
 | [session_goes_back_at_rebuilt_tide](session_goes_back_at_rebuilt_tide.md) | A session could go backward at a tide that `repair` had rebuilt |
 | [set_is_split_at_two_kinds_of_separator](set_is_split_at_two_kinds_of_separator.md) | A set was split at two kinds of separator |
 | [shared_download_hangs_a_reader](shared_download_hangs_a_reader.md) | A shared download hung the reader of a log |
@@ -457,6 +460,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [slow_replica_follows_the_store_after_outage](slow_replica_follows_the_store_after_outage.md) | After an outage, a slow replica stamped by a store that was ahead |
 | [slow_replica_slows_the_uptime](slow_replica_slows_the_uptime.md) | A replica with a slow wall clock made the uptime run slow for good |
 | [slow_store_gets_many_connections](slow_store_gets_many_connections.md) | A slow store got hundreds of new connections from each replica |
+| [slow_store_turns_into_takeovers](slow_store_turns_into_takeovers.md) | A store that was slow for all got more requests, and one gatherer replaced another |
 | [slowest_clock_is_ahead](slowest_clock_is_ahead.md) | The time by which rows and keys expire was later than the one clock that should have held it back |
 | [slowly_emptied_place_counts_as_filled](slowly_emptied_place_counts_as_filled.md) | A place that was emptied key by key cost a saved write |
 | [small_batch_is_called_too_large](small_batch_is_called_too_large.md) | A batch read of 3.6 MB was called too large |
