@@ -6,7 +6,7 @@
 //! what the tides carry in that time, and the allowance, whatever limits the tides.
 //!
 //! Unlike TCP, it does not take silence for congestion. The window grows while nobody gathers, so
-//! that writes go on at their rate.
+//! that writes go on at their rate. Tokens share it [fairly](HeldBytes::is_fairly_under).
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -14,6 +14,9 @@ use std::time::Duration;
 use tidemark_bucket::RecentSum;
 use tidemark_crdt::{Op, Position, VersionVector};
 use tokio::time::Instant;
+
+use super::held_bytes::HeldBytes;
+use crate::Caller;
 
 /// A backlog whose first write has waited longer than this is old. Each further second halves the
 /// log's share, at most so many times.
@@ -41,15 +44,15 @@ pub(crate) fn size_in_window(ops: &[Op]) -> usize {
 struct Ungathered {
     position: Position,
     since: Instant,
-    bytes: usize,
-    small_bytes: usize,
+    bytes: HeldBytes,
+    small_bytes: HeldBytes,
 }
 
 pub(crate) struct SendWindow {
     backlog: VecDeque<Ungathered>,
     /// The sums over `backlog`.
-    bytes: usize,
-    small_bytes: usize,
+    bytes: HeldBytes,
+    small_bytes: HeldBytes,
     gathered: RecentSum,
     /// What the tides of a takeover have included. It is added to `gathered` at their end.
     just_gathered: usize,
@@ -67,8 +70,8 @@ impl SendWindow {
     pub fn new(now: Instant) -> Self {
         Self {
             backlog: VecDeque::new(),
-            bytes: 0,
-            small_bytes: 0,
+            bytes: HeldBytes::default(),
+            small_bytes: HeldBytes::default(),
             gathered: RecentSum::new(TARGET_AGE, now),
             just_gathered: 0,
             share: MIN_SHARE,
@@ -81,12 +84,13 @@ impl SendWindow {
 
     /// Whether a write of `size` bytes may be stamped. It may overfill the window, so that none is
     /// too large for it.
-    pub fn has_room_for(&self, size: usize, now: Instant) -> bool {
+    pub fn has_room_for(&self, caller: Option<Caller>, size: usize, now: Instant) -> bool {
         let periods = |since: Instant| (now - since).div_duration_f64(TARGET_AGE);
         let window = self.window + self.growth * periods(self.set_at);
         let reserve =
             (SHARES_FOR_SMALL_WRITES * self.share) as f64 * (1.0 + periods(self.served_at));
-        (self.bytes as f64) < window || size <= SMALL_WRITE && (self.small_bytes as f64) < reserve
+        self.bytes.is_fairly_under(window, caller, size)
+            || size <= SMALL_WRITE && self.small_bytes.is_fairly_under(reserve, caller, size)
     }
 
     /// Whether the backlog was old `at` that time. A write that came then does not wait for room.
@@ -95,21 +99,23 @@ impl SendWindow {
     }
 
     /// Counts a write of `size` bytes in the segment at `position`.
-    pub fn on_stamp(&mut self, position: Position, size: usize, now: Instant) {
-        let small = if size <= SMALL_WRITE { size } else { 0 };
-        (self.bytes, self.small_bytes) = (self.bytes + size, self.small_bytes + small);
-        match self.backlog.back_mut().filter(|last| last.position == position) {
-            Some(last) => {
-                (last.bytes, last.small_bytes) = (last.bytes + size, last.small_bytes + small)
-            }
-            None => {
-                self.backlog.push_back(Ungathered {
-                    position,
-                    since: now,
-                    bytes: size,
-                    small_bytes: small,
-                });
-            }
+    pub fn on_stamp(
+        &mut self,
+        position: Position,
+        caller: Option<Caller>,
+        size: usize,
+        now: Instant,
+    ) {
+        if self.backlog.back().is_none_or(|last| last.position != position) {
+            let (bytes, small_bytes) = Default::default();
+            self.backlog.push_back(Ungathered { position, since: now, bytes, small_bytes });
+        }
+        let last = self.backlog.back_mut().expect("the segment is in the backlog");
+        self.bytes.add(caller, size);
+        last.bytes.add(caller, size);
+        if size <= SMALL_WRITE {
+            self.small_bytes.add(caller, size);
+            last.small_bytes.add(caller, size);
         }
     }
 
@@ -117,9 +123,9 @@ impl SendWindow {
     /// time when it was due, so that neither its delay nor a takeover makes the backlog old.
     pub fn on_tide(&mut self, vector: &VersionVector, at: Instant) {
         while let Some(first) = self.backlog.pop_front_if(|it| vector.includes(it.position)) {
-            self.bytes -= first.bytes;
-            self.small_bytes -= first.small_bytes;
-            self.just_gathered += first.bytes;
+            self.bytes.release(&first.bytes);
+            self.small_bytes.release(&first.small_bytes);
+            self.just_gathered += first.bytes.total();
             self.served_at = at;
         }
         if self.backlog.is_empty() {
@@ -166,17 +172,53 @@ mod tests {
             }
             for (log, seq, window) in &mut windows {
                 window.on_tide(&vector, now);
-                while window.has_room_for(SIZE, now) {
+                while window.has_room_for(None, SIZE, now) {
                     *seq += 1;
-                    window.on_stamp(Position { log: *log, seq: *seq }, SIZE, now);
+                    window.on_stamp(Position { log: *log, seq: *seq }, None, SIZE, now);
                 }
-                assert!(window.has_room_for(100, now), "a small write must pass");
+                assert!(window.has_room_for(None, 100, now), "a small write must pass");
             }
-            longest = longest.max(windows.iter().map(|it| it.2.bytes).sum());
+            longest = longest.max(windows.iter().map(|it| it.2.bytes.total()).sum());
         }
         assert!(windows.iter().all(|it| it.2.is_old(start + Duration::from_secs(60))));
         let taken = vector.logs.values().sum::<u64>() as usize * SIZE;
         (longest as f64 / rate as f64, taken as f64 / (60 * rate) as f64)
+    }
+
+    fn limited(token: u64) -> Option<Caller> {
+        Some(Caller { token, must_share: true })
+    }
+
+    /// Stamps writes of `size` for `caller` while they have room, and returns their bytes.
+    fn fill(window: &mut SendWindow, caller: Option<Caller>, size: usize, now: Instant) -> usize {
+        let before = window.bytes.total();
+        while window.has_room_for(caller, size, now) {
+            window.on_stamp(Position { log: 1, seq: 1 }, caller, size, now);
+        }
+        window.bytes.total() - before
+    }
+
+    #[test]
+    fn one_limited_token_cannot_keep_others_out() {
+        let now = Instant::now();
+        for greedy_size in [100, 64_000, 8 << 20] {
+            let window = &mut SendWindow::new(now);
+            assert!(fill(window, limited(1), greedy_size, now) >= MIN_SHARE);
+            for size in [100, 64_000, 8 << 20] {
+                assert!(window.has_room_for(limited(2), size, now), "{greedy_size}, {size}");
+                assert!(window.has_room_for(None, size, now), "{greedy_size}, {size}");
+            }
+        }
+    }
+
+    #[test]
+    fn many_tokens_together_keep_the_backlog_short() {
+        let now = Instant::now();
+        for (size, most) in [(2_000, 5 * MIN_SHARE), (64_000, 3 * MIN_SHARE), (8 << 20, 16 << 20)] {
+            let window = &mut SendWindow::new(now);
+            let taken: usize = (0..100).map(|token| fill(window, limited(token), size, now)).sum();
+            assert!(taken <= most, "{size}: {taken}");
+        }
     }
 
     #[test]
