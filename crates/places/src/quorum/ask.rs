@@ -152,13 +152,29 @@ impl Quorum {
         T: Send + 'static,
         F: Future<Output = Result<T>> + Send + 'static,
     {
+        self.ask_insisting(kind, first, |_| kind.is_final(), request, suffice).await
+    }
+
+    /// As [`Self::ask_with_rest`]. A silent place in `first` is asked too if the caller `insists`.
+    pub(super) async fn ask_insisting<T, F>(
+        &self,
+        kind: Kind,
+        first: Subset,
+        insists: impl Fn(&Place) -> bool,
+        request: impl Fn(Place) -> F,
+        suffice: impl Fn(&Answers<T>) -> bool,
+    ) -> Result<(Answers<T>, Rest<T>)>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
         let mut round = Round::new(self.clone(), kind);
         let mut order = self.nearest(kind);
         order.sort_by_cached_key(|it| (it.is_silent(kind), !first.contains(it.index())));
         let mut farthest = Duration::ZERO;
         for (rank, &place) in order.iter().enumerate() {
             let is_silent = place.is_silent(kind);
-            let is_wanted = first.contains(place.index()) && (!is_silent || kind.is_final());
+            let is_wanted = first.contains(place.index()) && (!is_silent || insists(place));
             if rank < self.majority() || is_wanted {
                 farthest = farthest.max(place.distance());
                 round.send(place, &request);

@@ -29,6 +29,9 @@ const DOWN_TTL: Duration = Duration::from_secs(15);
 const TRIAL_INTERVAL: Duration = Duration::from_millis(250);
 /// A silent place gets no trial while this many requests of that kind are unanswered.
 const MAX_TRIALS_IN_FLIGHT: usize = 8;
+/// The same limit for a place that is only late. A write to it also waits for a check, so this allows for
+/// 20 a second at round trips of up to [`DOWN_AFTER`].
+const MAX_LATE_IN_FLIGHT: usize = 128;
 /// The round trip that is assumed for a place that has never answered.
 const UNKNOWN_DISTANCE: Duration = Duration::from_millis(300);
 /// No region is farther away. A place that has never answered sooner is slow, and may be late.
@@ -226,6 +229,18 @@ impl Place {
     pub fn is_slow(&self) -> bool {
         let kinds = self.shared.kinds.lock();
         kinds.iter().filter_map(|it| it.slow_answer).any(|at| at.elapsed() < DOWN_AFTER)
+    }
+
+    /// Whether the place is silent for this `kind` of write, but goes on answering writes, and shows no
+    /// shortage.
+    pub(super) fn is_only_late(&self, kind: Kind) -> bool {
+        let last_write = self.bucket.last_write();
+        let is_short = self.is_throttling() || self.bucket.is_queueing();
+        let state = &self.shared.kinds.lock()[kind as usize];
+        state.failure.is_some_and(|it| last_write > Some(it.sent))
+            && Arc::strong_count(&state.in_flight) <= MAX_LATE_IN_FLIGHT
+            && !is_short
+            && !self.view.is_unsound()
     }
 
     pub(super) fn checks(&self) -> &Checks {

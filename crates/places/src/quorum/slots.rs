@@ -19,6 +19,8 @@ use tokio::time::Instant;
 use super::{Answers, Kind, Moment, Place, Purpose, Quorum, Subset};
 
 const PUT_BACKOFF: Backoff = Backoff::from_millis(200);
+/// A place that is late with larger tides may lack bandwidth, and each further one would take more.
+const MAX_SIZE_FOR_LATE_PLACE: usize = 256 << 10;
 
 /// What has become of an owner's entry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -111,11 +113,17 @@ impl Quorum {
                 answers.iter().map(|(_, it)| it.0).find(|it| matches!(it, Filled::Sealed(_)));
             seal.or(is_stored.then_some(Filled::Stored))
         };
+        // A region whose place lacks the tides must fetch each over the same slow links, and falls behind.
+        let kind = Kind::write_of(key);
+        let is_small_tide = kind == Kind::TideWrite && bytes.len() <= MAX_SIZE_FOR_LATE_PLACE;
+        let insists = |place: &Place| is_small_tide && place.is_only_late(kind);
         let mut has_met_damage = false;
         loop {
-            let answers =
-                self.ask_first(Kind::write_of(key), first, put, |it| outcome(it).is_some());
-            let answers = answers.await;
+            let asked = self.ask_insisting(kind, first, insists, put, |it| outcome(it).is_some());
+            let answers = asked.await.map(|(answers, rest)| {
+                rest.finish(drop);
+                answers
+            });
             let times = answers.iter().flat_map(Answers::iter).map(|(_, it)| it.1.timer);
             let answered = times.fold(Instant::now(), Instant::min);
             match answers.map(|it| (outcome(&it), it.count(|it| it.0 == Filled::Damaged))) {
