@@ -95,7 +95,10 @@ impl QuorumSegments {
 
     async fn fetch_segment(&self, key: ObjectKey) -> Result<Option<Slot<Segment>>> {
         let ask_all = async || match self.quorum.probe_slot(key).await? {
-            Verdict::Entry(_, segment, _) => Ok(Some(Slot::Filled(segment))),
+            Verdict::Entry(index, segment, _) => {
+                self.note_first_found(key, index, &segment);
+                Ok(Some(Slot::Filled(segment)))
+            }
             Verdict::Free => {
                 self.note_end();
                 Ok(None)
@@ -130,6 +133,18 @@ impl QuorumSegments {
         if bucket.last_read() > Some(sent + HEDGE_MARGIN / 2) && !place.is_throttling() {
             let late = &mut self.known.lock().late[place.index()];
             *late = Some((late.map_or(1, |(count, _)| count.saturating_add(1)), Instant::now()));
+        }
+    }
+
+    /// Notes that the place at `index` has given the `segment` of `key`. If that is the first to be read,
+    /// and was expected in a nearer place, then that one may have lost the whole backlog.
+    fn note_first_found(&self, key: ObjectKey, index: Option<usize>, segment: &Segment) {
+        let is_first = self.known.lock().newest.0 == 0;
+        if is_first && let ObjectKey::Segment(at) = key {
+            self.note_segment(at.seq, segment);
+            if self.expected_place().is_some_and(|expected| Some(expected.index()) != index) {
+                self.known.lock().ask_all_until = Some(Instant::now());
+            }
         }
     }
 

@@ -147,6 +147,8 @@ impl Standing {
     /// large fleet from acting on that all at once.
     pub fn suspects_failure(self, at: &Progress) -> bool {
         let limit = MIN_REPLICA_SILENCE + self.stagger(at) / 2;
+        // A term's first tide is due at once, so its lack is no quiet spell.
+        let limit = if at.term == at.header.term { limit } else { limit / 2 };
         at.silence.is_some_and(|(first, last)| last - first >= limit)
     }
 
@@ -377,6 +379,14 @@ pub(super) mod tests {
             (liveness.alive_at - received).as_millis()
         };
         assert_eq!([500, 2_000, 5_000].map(alive_for), [1_000, 2_000, 4_000]);
+    }
+
+    #[test]
+    fn a_term_without_a_tide_is_suspected_sooner() {
+        let ((standing, at), now) = (in_quorum(Role::Replica, false, 3), Instant::now());
+        let at = Progress { silence: Some((now, now + Duration::from_secs(1))), ..at };
+        assert!(!standing.suspects_failure(&at));
+        assert!(standing.suspects_failure(&Progress { term: Nonce(2), ..at }));
     }
 
     #[test]

@@ -21,6 +21,8 @@ pub(super) struct Gathering {
     unacknowledged: Option<Arrival>,
     /// How far the gatherer was behind some log when it cut the last tide.
     unread: Duration,
+    /// When the first large tide came of a term that is still catching up.
+    catching_up_since: Option<Instant>,
 }
 
 /// Relates the gatherer's timer to this one.
@@ -39,6 +41,7 @@ impl Gathering {
             last_sent: None,
             unacknowledged: None,
             unread: Duration::ZERO,
+            catching_up_since: None,
         }
     }
 
@@ -83,8 +86,16 @@ impl Gathering {
 
     /// The time as of which the send window counts the tide with `header`, which is applied `now`.
     /// Large tides are late because of their bytes, so their delay is part of the backlog.
-    pub fn delivered_at(&self, header: &TideHeader, now: Instant) -> Instant {
-        if header.next_may_be_large && !is_catching_up(header) { now } else { self.last_at }
+    /// A takeover's silence is not, so a term that is catching up counts only from its first large tide.
+    pub fn delivered_at(&mut self, header: &TideHeader, now: Instant) -> Instant {
+        if !is_catching_up(header) {
+            self.catching_up_since = None;
+            return if header.next_may_be_large { now } else { self.last_at };
+        }
+        if header.next_may_be_large {
+            self.catching_up_since.get_or_insert(now);
+        }
+        self.last_at + self.catching_up_since.map_or(Duration::ZERO, |since| now - since)
     }
 
     /// The time since the last tide with the writes of every log.
@@ -129,6 +140,19 @@ mod tests {
             later,
         );
         assert_eq!(gathering.overdue(later), Duration::ZERO);
+    }
+
+    #[test]
+    fn the_large_tides_of_a_new_term_age_the_backlog_and_the_silence_before_them_does_not() {
+        let (start, old) = (Instant::now(), TideHeader { tide: 9, ..TideHeader::first(Nonce(1)) });
+        let (mut gathering, at) = (Gathering::new(start), |s| start + Duration::from_secs(s));
+        let small = old.succeeded_by(Nonce(2), old.gatherer.clone());
+        let small = TideHeader { next_may_be_large: false, ..small };
+        let large = TideHeader { next_may_be_large: true, ..small.clone() };
+        let caught_up = TideHeader { caught_up: large.tide, ..large.clone() };
+        let tides = [(&small, 3), (&large, 4), (&large, 7), (&small, 8), (&caught_up, 9)];
+        let counted = tides.map(|(header, second)| gathering.delivered_at(header, at(second)));
+        assert_eq!(counted, [0, 0, 3, 4, 9].map(at));
     }
 
     /// Applies the tide that an idle gatherer of `term` has sent in this `second`.

@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::early_tides::fill_tides;
 use crate::quorum_losses::lose_both;
+use crate::quorum_takeovers::is_vote;
 use crate::quorum_tides::settle;
 use crate::{
     all_ready, expect, key, millis, regions, run_scenario, secs, set, short_timers, shows,
@@ -414,5 +415,30 @@ fn the_loss_of_every_copy_of_a_dead_replicas_backlog_raises_an_alarm() {
         assert!(world.has_alarm_about(ObjectKey::Segment(at)));
         assert!(world.newest_tide().damaged_logs.contains(&at.log));
         Ok(())
+    });
+}
+
+/// After a false 404, the backlog would be read at the pace at which it was written.
+#[test]
+fn a_backlog_that_the_gatherers_place_has_lost_is_read_quickly() {
+    run_scenario(Plan { settings: Default::default(), ..quorum() }, async |world| {
+        settle(world).await?;
+        let (compactor, writer) = (&world.compactors[0], &world.replicas[1]);
+        world.replicas.iter().filter(|it| it.name() != writer.name()).for_each(Node::kill);
+        writer.lose_requests(|it| it.is_seal() || is_vote(it));
+        compactor.kill();
+        sleep(millis(500)).await;
+        let (before, terms) = (world.bucket(UsEast).back_up(), world.tally().terms);
+        let mut last = None;
+        for _ in 0..40 {
+            last = Some(world.client().write(writer, set("a", "booked")).await.unwrap().position);
+        }
+        writer.kill();
+        world.bucket(UsEast).roll_back(&before);
+        compactor.start();
+        expect(world, secs(10), "a term is chosen", || world.tally().terms > terms).await?;
+        let is_gathered = || world.newest_tide().vector.includes(last.unwrap());
+        expect(world, millis(1_800), "the backlog is gathered", is_gathered).await?;
+        world.quiesce().await
     });
 }

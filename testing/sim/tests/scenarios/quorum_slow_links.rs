@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use tidemark_bucket::ObjectKey;
 use tidemark_replica::Pull;
 use tidemark_sim::Region::{London, Sydney, UsEast};
-use tidemark_sim::{Latency, Plan, World};
+use tidemark_sim::{Latency, Plan, Workload, World};
 use tokio::time::{Instant, sleep};
 
 use crate::quorum_takeovers::settle;
@@ -42,4 +43,28 @@ fn a_region_behind_slow_links_shows_writes_in_time() {
             Ok(())
         });
     }
+}
+
+/// Sydney could not keep up if it had to fetch every tide over those links.
+#[test]
+fn a_place_behind_slow_links_still_gets_every_tide() {
+    let plan = Plan { quorum: true, latency: Latency::Standard, ..Plan::default() };
+    run_scenario(plan, async |world| {
+        settle(world).await?;
+        for other in [UsEast, London] {
+            world.link(Sydney, other).delay_answers(millis(1_150), |_| true);
+        }
+        let clients = Workload::default().start(world);
+        sleep(secs(5)).await;
+        let first = world.newest_tide().tide;
+        sleep(secs(5)).await;
+        let last = world.newest_tide().id();
+        sleep(secs(2)).await;
+        let objects = world.bucket(Sydney).objects();
+        let is_missing = |&tide: &u64| !objects.contains(&ObjectKey::Tide(last.term, tide));
+        assert!(last.tide > first + 30, "too few tides have come");
+        assert_eq!((first..=last.tide).filter(is_missing).count(), 0);
+        drop(clients);
+        world.quiesce().await
+    });
 }

@@ -183,7 +183,7 @@ fn reads_votes(request: &Request) -> bool {
     matches!(request, Request::Get { key: ObjectKey::Vote(_), .. })
 }
 
-fn is_vote(request: &Request) -> bool {
+pub fn is_vote(request: &Request) -> bool {
     matches!(request, Request::Put { key: ObjectKey::Vote(_), .. })
 }
 
@@ -306,6 +306,21 @@ fn an_abandoned_takeover_does_not_make_the_replicas_wait_twice() {
             world.quiesce().await
         });
     }
+}
+
+#[test]
+fn a_replica_that_has_the_promise_reads_the_logs_before_its_term_is_chosen() {
+    run_scenario(cloud(), async |world| {
+        settle(world).await?;
+        let [dead, replica, other] = crate::regions(world);
+        world.client().write(dead, set("a", "booked")).await.unwrap();
+        let (log, terms) = (dead.home().unwrap(), world.tally().terms);
+        world.compactors.iter().chain([dead, other]).for_each(Node::kill);
+        let reads_log = move |it: &Request| matches!(it, Request::Get { key: ObjectKey::Segment(at), .. } if at.log == log);
+        timeout(secs(10), replica.pause_at(false, reads_log)).await.unwrap();
+        assert_eq!(world.tally().terms, terms);
+        world.quiesce().await
+    });
 }
 
 #[test]

@@ -181,21 +181,12 @@ fn a_seed_replays_exactly_however_much_is_traced() {
 fn a_quorum_survives_each_fault_that_it_promises_to() {
     let total = Mutex::new(Tally::default());
     check_each(0..60, |seed| {
-        let mut report = Kind::Quorum.run(seed, Level::INFO);
+        let report = Kind::Quorum.run(seed, Level::INFO);
         *total.lock() += report.tally;
-        // The next test has this.
-        report.violation.take_if(|it| seed == 47 && it.detail == "replica-0 takes no writes");
         report
     });
     let total @ Tally { saved, terms, retired_logs, .. } = total.into_inner();
     assert!(saved > 3_000 && terms > 80 && retired_logs > 40, "{total:?}");
-}
-
-/// Still open. One bucket is destroyed and another was rolled back, and both compactors die.
-#[test]
-#[should_panic(expected = "replica-0 takes no writes")]
-fn a_replica_is_ready_in_time_after_a_rollback_and_the_loss_of_all_compactors() {
-    check_each(47..48, |seed| Kind::Quorum.run(seed, Level::INFO));
 }
 
 #[test]
