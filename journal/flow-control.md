@@ -85,9 +85,17 @@ A quorum whose gatherer has a link of 16 MB a second missed P5 in two of six see
 With both fixes, 11 of 12 seeds pass the scenario. Their margins were not measured.
 The scenario also [differed between runs of one seed](bugs/shared_downloads_were_not_replayable.md).
 
-## What is left
+## A takeover in a flood
 
-**In the twelfth seed, a replica's memory for its writes filled before its window did.** It refused 638 large writes with `Overloaded`, where the scenario demands `Backlog`, and the run ended before its check of convergence. That was not traced.
+In the twelfth seed, which is seed 4, a standby took over early in the flood, and needed 9 s to read every log. Its tides all counted at the time of the old term's last one.
+So what they carried in 9 s counted as the rate of 2 s, and the window also grew by that rate for each 2 s of supposed silence. Each replica took 32 MB, and P5 was broken.
+
+Now the window's time runs again from a new term's first large tide. Only the silence before it is excused. `the_large_tides_of_a_new_term_age_the_backlog…` has the cause.
+
+That does not cover every takeover. When the gatherer was killed 1, 3 or 6 s into that flood, the run with 3 s still missed P5, with a backlog of 21 MB.
+The window grows through the silence at a rate that the successor's first tides have raised, and that its link cannot keep up. That is **open.**
+
+## What is left
 
 Each log with room takes one write of any size. So 300 replicas that each take 4 MiB at once make a backlog of about 20 s.
 `huge_backlog_is_gathered_too_slowly` and `slow_reads_delay_writes` are bound by round trips, and not by bytes. Nothing here addresses them.
