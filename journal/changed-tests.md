@@ -1761,6 +1761,8 @@ Second reader: the first two are stricter. The last three are **weaker,** and no
 - A run ends at its first violation. So seed 47 no longer has its rows compared at the end, and a later loss in it would pass.
 - The two scripts get one try, and may either show or pass. So they can fail CI only by crashing, and the regression of 10 runs in 12 would now go unnoticed.
 
+All three are **restored,** unchanged, after fixes of the system: [seed 47](rare-failures.md#seed-47-of-quorum-after-the-work-on-speed), [the tokens](bugs/one_token_takes_the_memory_for_waiting_writes.md#the-send-window) and [the slow links](bugs/slow_links_leave_a_region_far_behind.md#the-gatherer-starved-the-regions-place). The expected failure for seed 47 is gone.
+
 ## A reading of all that had none
 
 The reader wrote none of these. It read each test as it is at `290b88bb`, with its changes, and ran none. The first five are the timing tests that were looser in the last release.

@@ -364,6 +364,17 @@ To run 10,000 of each kind would take about 47 hours of one core, and was not do
 
 ## Seed 47 of `quorum`, after the work on speed
 
-US-East is destroyed, London is rolled back, and both compactors die, as does a replica that holds the promise. No write is lost, but no replica is ready 10 s later. **Open.**
+US-East is destroyed, London is rolled back, and both compactors die, as does a replica that holds the promise. No write is lost, but no replica is ready 10 s later.
 The next replica waits for the silence and for the dead rival, and gathers after 8.6 s. It then reads two dead logs whose segments only Sydney has.
 To read the votes sooner in a term that has no tide gained 1.1 s. That was not enough, since one log was still 20 segments behind, so it was taken out again.
+
+**Fixed.** The trace showed three delays. The seed passes only with the last fix, which was not tried alone on it.
+
+| Delay | Fix | Gain |
+|---|---|---|
+| The wait for a dead rival begins when the votes are first read, which was 2.2 s into the silence. | In a term that has no tide, they are read after half that time. | About 1 s |
+| A replica read the logs only once its term was chosen, although only one has the promise. | It reads them beside its seals, as a compactor does. | The first GET comes 1.7 s sooner. |
+| London had lost the backlog, but the segments named it. Its false 404 made the backlog seem new, so that was read at the pace of its writing. | A reader whose first segment comes from elsewhere asks all places until the log's end. | 40 such segments took 3.2 to 3.8 s, and take 0.7 to 0.8 s, in six seeds. |
+
+The tests are `a_term_without_a_tide_is_suspected_sooner`, `a_replica_that_has_the_promise_reads_the_logs…` and `a_backlog_that_the_gatherers_place_has_lost…`.
+The replica still gathers only after 8.3 s, so little time is to spare. The wait for the rival takes 3.1 s of that, and the fence 1.1 s.
