@@ -56,6 +56,8 @@ struct Known {
     /// Probes go to every place until one finds the end of the log after this time. A false 404 would
     /// make a backlog seem new, and it would be read at the pace at which it was written.
     ask_all_until: Option<Instant>,
+    /// Whether a probe of every place has found a segment, or a free slot.
+    has_verdict: bool,
     /// For each place, how many probes in a row were late although it answers, and when the last was.
     late: [Option<(u32, Instant)>; 3],
     /// Whether this reader may have put a seal beside a segment, has fenced the owner, or must seal now.
@@ -100,6 +102,7 @@ impl QuorumSegments {
                 Ok(Some(Slot::Filled(segment)))
             }
             Verdict::Free => {
+                self.known.lock().has_verdict = true;
                 self.note_end();
                 Ok(None)
             }
@@ -136,10 +139,10 @@ impl QuorumSegments {
         }
     }
 
-    /// Notes that the place at `index` has given the `segment` of `key`. If that is the first to be read,
-    /// and was expected in a nearer place, then that one may have lost the whole backlog.
+    /// Notes that the place at `index` has given the `segment` of `key`. If the reader has begun with
+    /// that, and would expect it in a nearer place, then that one may have lost the whole backlog.
     fn note_first_found(&self, key: ObjectKey, index: Option<usize>, segment: &Segment) {
-        let is_first = self.known.lock().newest.0 == 0;
+        let is_first = !std::mem::replace(&mut self.known.lock().has_verdict, true);
         if is_first && let ObjectKey::Segment(at) = key {
             self.note_segment(at.seq, segment);
             if self.expected_place().is_some_and(|expected| Some(expected.index()) != index) {

@@ -147,8 +147,9 @@ impl Standing {
     /// large fleet from acting on that all at once.
     pub fn suspects_failure(self, at: &Progress) -> bool {
         let limit = MIN_REPLICA_SILENCE + self.stagger(at) / 2;
-        // A term's first tide is due at once, so its lack is no quiet spell.
-        let limit = if at.term == at.header.term { limit } else { limit / 2 };
+        // A successor's first tide is due at once. A new database's first gatherer may still be starting.
+        let has_no_tide = at.term != at.header.term && at.header.tide > 1;
+        let limit = if has_no_tide { limit / 2 } else { limit };
         at.silence.is_some_and(|(first, last)| last - first >= limit)
     }
 
