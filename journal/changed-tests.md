@@ -1761,6 +1761,8 @@ Second reader: the first two are stricter. The last three are **weaker,** and no
 - A run ends at its first violation. So seed 47 no longer has its rows compared at the end, and a later loss in it would pass.
 - The two scripts get one try, and may either show or pass. So they can fail CI only by crashing, and the regression of 10 runs in 12 would now go unnoticed.
 
+All three are **restored,** unchanged, after fixes of the system: [seed 47](rare-failures.md#seed-47-of-quorum-after-the-work-on-speed), [the tokens](bugs/one_token_takes_the_memory_for_waiting_writes.md#the-send-window) and [the slow links](bugs/slow_links_leave_a_region_far_behind.md#the-gatherer-starved-the-regions-place). The expected failure for seed 47 is gone.
+
 ## A reading of all that had none
 
 The reader wrote none of these. It read each test as it is at `290b88bb`, with its changes, and ran none. The first five are the timing tests that were looser in the last release.
@@ -1815,3 +1817,14 @@ An independent check met these with fresh seeds. The old judges contradicted the
 | `upgrade_misses_a_place_that_still_counts.py`, case `killed` | It kills the command when that has changed the format, which is now at its second manifest. `upgrade_is_killed_beside_an_old_replica.py` kills it at the first. | The same |
 
 Second reader: the two scripts of the upgrade are as strict. Neither reaches a fence that finds a lost object.
+
+## Forced promotions on real processes
+
+The mix `forced-promotion` had not been run on format 5, and failed (seed 71110). It expected the old processes to go on, and `places set` to bring the old database back.
+[The manual](../docs/places.md#by-force) now says that the new compactors close the old home. This has had no second reader yet.
+
+| Test | What differs | Strictness |
+|---|---|---|
+| `forced-promotion` | Every old process must have stopped 25 s after the fault. The old database is brought back by `places promote --accept-loss`, and must still have every write that it saved. | Stricter about stopping. The checks of data are the same. |
+| That mix and `last-place` | The old processes may exit from the promotion on. Their deadlines are suspended from then, and no longer only from the fault's end. | Looser by those seconds, for the old database only |
+| The same | The old token is fetched before the fault. In seed 71121 the replica had exited, so a write without a token was expected to fail. | Stricter: there must be a token. |

@@ -57,6 +57,8 @@ struct Known {
     /// Probes go to every place until one finds the end of the log after this time. A false 404 would
     /// make a backlog seem new, and it would be read at the pace at which it was written.
     ask_all_until: Option<Instant>,
+    /// Whether a probe of every place has found a segment, or a free slot.
+    has_verdict: bool,
     /// Probes of the slots before this one wait for a silent place, since it has had the last segment.
     awaits_silent_before: Seq,
     /// For each place, how many probes in a row were late although it answers, and when the last was.
@@ -98,8 +100,12 @@ impl QuorumSegments {
 
     async fn fetch_segment(&self, key: ObjectKey) -> Result<Option<Slot<Segment>>> {
         let ask_all = async || match self.probe_all(key).await? {
-            Verdict::Entry(_, segment, _) => Ok(Some(Slot::Filled(segment))),
+            Verdict::Entry(index, segment, _) => {
+                self.note_first_found(key, index, &segment);
+                Ok(Some(Slot::Filled(segment)))
+            }
             Verdict::Free => {
+                self.known.lock().has_verdict = true;
                 self.note_end();
                 Ok(None)
             }
@@ -110,7 +116,7 @@ impl QuorumSegments {
         let sent = Instant::now();
         let late = async {
             sleep(place.distance() + HEDGE_MARGIN).await;
-            while place.bucket().is_downloading() {
+            while place.bucket().is_downloading() || place.bucket().is_slow_for_all() {
                 sleep(HEDGE_MARGIN).await;
             }
         };
@@ -146,6 +152,18 @@ impl QuorumSegments {
         if bucket.last_read() > Some(sent + HEDGE_MARGIN / 2) && !place.is_throttling() {
             let late = &mut self.known.lock().late[place.index()];
             *late = Some((late.map_or(1, |(count, _)| count.saturating_add(1)), Instant::now()));
+        }
+    }
+
+    /// Notes that the place at `index` has given the `segment` of `key`. If the reader has begun with
+    /// that, and would expect it in a nearer place, then that one may have lost the whole backlog.
+    fn note_first_found(&self, key: ObjectKey, index: Option<usize>, segment: &Segment) {
+        let is_first = !std::mem::replace(&mut self.known.lock().has_verdict, true);
+        if is_first && let ObjectKey::Segment(at) = key {
+            self.note_segment(at.seq, segment);
+            if self.expected_place().is_some_and(|expected| Some(expected.index()) != index) {
+                self.known.lock().ask_all_until = Some(Instant::now());
+            }
         }
     }
 
