@@ -28,4 +28,7 @@ Only the writer's replica counts, from its memory. A tide has joined rows, in wh
 | The gatherer counts | It needs every write and delete above the tidemark, so each takeover would have to read all those segments again, and some are swept by then. |
 | A restarted replica reads its former log again | It cannot know which were counted already, and a replica that never returns counts nothing. |
 
+A later look built nothing either. If only the gatherer counted, a takeover would lose counts that the writer keeps today. With both, the case only shrinks to the loss of both processes, as in that of a region.
+A whole fix needs the count in the tides' headers, segments that stay until the tidemark has passed them, and a new gatherer that reads them again. That adds no wait to a write, so this stays a known issue and is no limit.
+
 `an_overruled_write_is_counted_although_its_replica_restarts_before_it_sees_the_delete` is expected to fail.
