@@ -230,6 +230,7 @@ These stay, because they show why a design was given up.
 | [checks-of-carriers-and-bounds](checks-of-carriers-and-bounds.md) | Independent tests of carriers, takeovers, bounds and strong deletes. |
 | [checks-of-racing-segments](checks-of-racing-segments.md) | An independent test of busy logs under faults, damaged carriers and a quorum's upgrade. |
 | [checks-of-format-5-quorum](checks-of-format-5-quorum.md) | An independent check of a quorum's marks, replacements, fences and upgrade. |
+| [checking-format-5](checking-format-5.md) | An independent check of format 5: the mixes in every layout, ranks and queries, and the last release's clients. |
 | [checks-of-ranks-and-queries](checks-of-ranks-and-queries.md) | An independent test of ranks, sums, live queries and checked deletes. |
 | [reviews](reviews.md) | Defects found by reading the code. |
 | [changed-tests](changed-tests.md) | Each fault test that was changed, and whether it is still as strict. |
