@@ -1,7 +1,7 @@
 # A store that is slow for all
 
 **The gatherer took a slow store for its own fault.** Replicas now report late answers, and while most do, the whole fleet sends fewer requests and the gatherer keeps its place.
-That ended the takeovers in the simulator. It has not been tried with 300 replicas.
+That ended the takeovers in the simulator. It has not been measured on real processes, or with 300 replicas.
 
 ## The problem
 

@@ -6,6 +6,6 @@
 
 **Fix.** Replicas also report answers that keep coming late. While most do, the gatherer treats the store as one that queues. [The entry on slow stores](../slow-stores.md) has the figures.
 
-**Test.** `stores_that_keep_stalling_get_fewer_requests_and_cause_no_takeover`.
+**Test.** `stores_that_keep_stalling_get_fewer_requests_and_cause_no_takeover`. Without the fix it has two takeovers.
 
 **Found by** the benchmark on many machines.
