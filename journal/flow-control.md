@@ -91,6 +91,7 @@ In the twelfth seed, which is seed 4, a standby took over early in the flood, an
 So what they carried in 9 s counted as the rate of 2 s, and the window also grew by that rate for each 2 s of supposed silence. Each replica took 32 MB, and P5 was broken.
 
 Now the window's time runs again from a new term's first large tide. Only the silence before it is excused. `the_large_tides_of_a_new_term_age_the_backlog…` has the cause.
+Seeds 0 and 4 pass with it. The other ten were last run before it.
 
 That does not cover every takeover. When the gatherer was killed 1, 3 or 6 s into that flood, the run with 3 s still missed P5, with a backlog of 21 MB.
 The window grows through the silence at a rate that the successor's first tides have raised, and that its link cannot keep up. That is **open.**

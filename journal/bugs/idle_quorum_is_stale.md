@@ -15,3 +15,6 @@ With a silent bucket, a confirmation also waited for the check of rule Q27, whic
 
 **Left.** With a silent bucket, up to 41 of 3,000 answers were still stale, by at most 230 ms. `no_answer_is_stale_while_a_bucket_is_silent` now passes 120 seeds, but the change that ended it was not traced. One 503 at the wrong moment may still do the same.
 More trials of a silent place, so that its silence never lapses, changed nothing.
+
+A healthy quorum has almost no margin either. After an unrelated change, one of 18 seeds had one stale answer in Sydney. A probe met a landing tide, and the probe of the next slot left only when the far places had answered.
+Its own answer then came about a second after the last confirmed probe was sent. To send it at the near place's answer would gain a round trip, and was not tried. The test's six seeds pass again only because their timing has changed.

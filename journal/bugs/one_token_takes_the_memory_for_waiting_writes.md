@@ -18,7 +18,7 @@ The script passed only when the replica had been unable to pull for 3 s before t
 **Fix.** The window and its reserve for small writes are shared by max-min fairness. Another limited token counts only for what the writer would hold, and for at most half of the window.
 The rule for memory would not do here: one write may overfill the window, and the window shrinks below what a token already holds.
 
-**Tests.** The script passed 60 of 60 runs on a full machine. The last write was saved in 23, and got 503 in 37. `one_limited_token_cannot_keep_others_out` has the cause.
+**Tests.** The script passed 100 of 100 runs on a full machine. The last write was saved in 51, and got 503 in 49. `one_limited_token_cannot_keep_others_out` has the cause.
 
 **Cost.** Each further token that floods can lengthen the backlog, by less each time. `many_tokens_together_keep_the_backlog_short` holds 100 of them to five windows, or two writes that are larger than the window.
 

@@ -27,7 +27,7 @@ Its answers came late, so the gatherer took it for silent, and sent it only tria
 | On a full machine | Runs | A run's slowest write | Over 10 s |
 |---|--:|---|--:|
 | Before | 20 | 4.2 to 12.1 s | 4 |
-| After | 60 | 3.3 to 5.7 s | 0 |
+| After | 140 | 3.1 to 6.2 s | 0 |
 
 `a_place_behind_slow_links_still_gets_every_tide` has the cause. A region with larger tides still reads them from the far places.
 
