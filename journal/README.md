@@ -77,6 +77,7 @@ The code, its tests and its reviews are all the work of language models. An *ind
 | [racing](racing.md) | Several PUTs and polls for each tide, upload windows, and signing with a kept key. |
 | [write-path](write-path.md) | From a write to its tide: a budget that buys bursts of GETs, racing segments and shorter gaps. |
 | [reading-tides](reading-tides.md) | From a stored tide to the last reader: the right margin, and bursts of requests. |
+| [large-fleet](large-fleet.md) | 90 replicas with few writers: rare misses set the p99, what each request buys, and a fast path for reads. |
 | [few-writers](few-writers.md) | Writes at a few replicas, a gap that follows the rate, and rare probes of idle logs. |
 | [express](express.md) | The sessions of S3 Express One Zone. |
 | [unordered-listings](unordered-listings.md) | Stores that list in no order. |

@@ -28,7 +28,7 @@ Each stage may send one more request for every so many writes. So the price of a
 | 70, or 30 far away. In a quorum 30, or 20 far away. | A push, down to a gap of 25 ms | 250 to 600 writes a second in a log |
 | 50 within 25 ms, or 25 far away | An extra PUT of a segment that goes to another region, up to two. Six polls come with them. | 1,000 or 2,000 a second in a log |
 | 3 in a segment, or more above 10,000 a second | A GET in the gatherer's burst, from 3 to 12. The burst begins at the median, and ends with a hit or after 70 ms. | 9 writes in a segment |
-| 900, and 4 for each replica | A tide, down to a gap of 25 ms | About 19,000 a second in all |
+| 900, and 4 for each replica ([now](large-fleet.md#what-each-request-buys) 860 and 8) | A tide, down to a gap of 25 ms | About 19,000 a second in all |
 
 It replaces the push gap's own rule. A tide's extra PUTs still follow its size, which is the same rule in bytes.
 A square-root rule would give each millisecond the same price, and fits the old gaps well. But it makes a database with 300 writes a second dearer, so it was not built.
