@@ -96,11 +96,15 @@ So three threads help, and the failures probably came from the replicas with one
 
 ## The merged code on a full machine
 
-`4b6f65b7` and `cb39382b` ran in turn, with 60,000 reads a second. **The new code was far worse, on a host that was far busier in its turns.**
+`4b6f65b7` and `cb39382b` ran in turn with 60,000 reads a second, on two hosts. **On the quiet one, the median run's p99 was 504 against 557, and the worst runs were alike.**
 
-| | Visible p50 | p99 | Failed attempts | Seconds that the cores waited for the host |
-|---|---|---|---|---|
-| `4b6f65b7` | 446, 483‡, 496‡ | 582, 885‡, 827‡ | None | 2, 10, 32 |
-| `cb39382b` | 676‡, 627‡, 836‡ | 1,835‡, 1,319‡, 2,753‡ | 17,216, 106, 0 | 82, 78, 117 |
+| | Visible p50 | p99 | Saved in Sydney, p99 | Cores of the replicas | Failed attempts | Seconds that the cores waited for the host |
+|---|---|---|---|---|---|---|
+| `4b6f65b7`, a quiet host | 424, 422, 444 | 578, 532, 557 | 371, 367, 360 | 17.4 | None | Under 1 |
+| `cb39382b` | 397, 369, 373 | 586, 489, 504 | 393, 367, 369 | 17.7 to 18.0 | None | Under 1 |
+| `4b6f65b7`, a busy host | 446, 483‡, 496‡ | 582, 885‡, 827‡ | 373, 741, 623 | 17.3 to 18.1 | None | 2, 10, 32 |
+| `cb39382b` | 676‡, 627‡, 836‡ | 1,835‡, 1,319‡, 2,753‡ | 2,040, 1,057, 2,523 | 16.8 to 17.0 | 17,216, 106, 0 | 82, 78, 117 |
 
-The runs on `express` that were to follow did not start with either build: no compactor gathered. They reused a database that was imported for `cloud`, which may be the cause.
+The busy host came first, and took about three cores in each turn of the new code. So those runs do not compare the builds. They leave open whether the new code suffers more from an equal shortage.
+
+The runs on `express` that were to follow there did not start with either build: no compactor gathered. They reused a database that was imported for `cloud`, which may be the cause.
