@@ -8,6 +8,7 @@
 **The fix.** A reader that fails while the list changes begins again, with nothing that it had noticed about the places. So does a `verify` that has found a problem meanwhile, since the new place lacks what the old one had.
 A move that is accepted but not published no longer stops a reader: no term begins in its list before that (rule Q22).
 `repair` cannot work in two lists, so it waits up to 30 s for a replacement. It repeats only steps that give nothing up, so it still fails if one begins while it mends a log or the tides.
+A reader in two lists stops asking the old one once the move has ended. At first it repeated those reads, whose places seem emptied once their marks are swept. An export on a slow link so lost 46 s.
 
 `verify` also said that an emptied bucket "did not answer", and that its mark was "damaged". It now says that the bucket has been emptied or rolled back. It still fails then.
 

@@ -169,14 +169,24 @@ impl Store {
         F: Future<Output = Result<T>> + Send + 'static,
     {
         let (request, is_found) = (&request, &is_found);
-        let ask = |store, quorum| {
-            self.retry(move || Self::ask_for(store, quorum, kind, request, is_found))
-        };
+        let in_new = self.retry(|| self.ask_for(quorum, kind, request, is_found));
         let Some(OtherList::Leaving { old, replaced }) = &self.other else {
-            return ask(self, quorum).await;
+            return in_new.await;
         };
-        let in_old = ask(old, old.quorum().expect("it is no home"));
-        let (mut all, in_old) = Box::pin(try_join(ask(self, quorum), in_old)).await?;
+        let leaving = old.quorum().expect("it is no home");
+        // Once the move has ended, the snapshot covers the old list, and its marks are swept.
+        let has_ended = || old.places.at(leaving.version()).is_none();
+        let in_old = self.retry(|| async {
+            if has_ended() {
+                return Ok(Vec::new());
+            }
+            let answers = old.ask_for(leaving, kind, request, is_found).await;
+            if answers.is_err() {
+                leaving.look_for_later_list().await;
+            }
+            answers.or_else(|error| if has_ended() { Ok(Vec::new()) } else { Err(error) })
+        });
+        let (mut all, in_old) = Box::pin(try_join(in_new, in_old)).await?;
         for (place, answer) in in_old {
             let index = place.index();
             if Some(index) == *replaced || all.iter().all(|(it, _)| it.index() != index) {

@@ -1,5 +1,6 @@
 //! Commands during which a move begins or ends, or whose reads time out.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,7 +16,7 @@ use tidemark_bucket::format::Settings;
 use tidemark_bucket::{Address, Bucket, Env, Nonce};
 use tidemark_places::{Places, find_database};
 use tidemark_replica::Replica;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::quorum_places::{assert_exported, quorum, roll_back};
 use crate::quorum_rig::{ALL, Rig};
@@ -106,6 +107,29 @@ async fn commands_work_while_a_compactor_replaces_an_emptied_place() {
     let places = stores.find(0).await.unwrap();
     for step in SNAPSHOT_STEPS {
         assert_snapshot_has(&places, &format!("s{step}"), &saved).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_export_does_not_wait_for_the_places_of_a_move_that_has_ended() {
+    for lead in (20..100).step_by(15) {
+        let rig = Rig::new().await;
+        let old_mark = rig.connect().quorum().unwrap().mark_key();
+        roll_back(&rig.stores[2], &InMemory::new()).await;
+        rig.connect().quorum().unwrap().begin_replacement(&mut Nonce(9)).await.unwrap();
+        let mut export = pin!(rig.exported());
+        timeout(ms(lead), &mut export).await.unwrap_err();
+
+        // The export is paused meanwhile.
+        let (_compactor, replica) = (rig.compactor().await, rig.replica().await);
+        while rig.manifest().await.places.is_moving() {
+            write_rows(&replica, "a", 1).await;
+        }
+        for key in old_mark.with_twin() {
+            rig.lose(ALL, key).await;
+        }
+        let exported = timeout(Duration::from_secs(5), export).await;
+        assert_eq!(exported.expect("it waits for the old list").unwrap(), [1; 7], "{lead} ms");
     }
 }
 
