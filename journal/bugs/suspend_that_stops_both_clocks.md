@@ -38,3 +38,5 @@ The known issues said that a mirror could bring the delete before the home had a
 The home gives that answer after the tide was stored, so its `Date` is no earlier than that of a GET which brings the tide. The rule above then applies as it is.
 
 A fix was built before this was noticed: a mirror's `Date` made the replica ask the home first. Its scenario passed without it too, so both were taken out again.
+
+A second reader agrees, by reading only. Every path of `early.rs` that returns a mirror's bytes follows the home's answer to the HEAD, and `settle_suspend` runs before each tide is applied. No test has this case.
