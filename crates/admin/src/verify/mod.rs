@@ -84,6 +84,8 @@ pub struct Report {
     /// The slots that only one place was seen to have. A silent place may have them too, or their
     /// owner has died before it stored them twice.
     pub in_one_place: BTreeSet<ObjectKey>,
+    /// Where a slot among the `problems` is missing too. That place may be the one that has lost it.
+    pub also_missing: Vec<Problem>,
 }
 
 /// The objects of a database that the manifest does not name.
@@ -151,6 +153,7 @@ async fn check_all(store: &Store, progress: Arc<dyn Progress>) -> Result<Report>
         weak_slots.into_iter().partition(|it| it.is_certain);
     let History { walk, tides, segments, mut problems, .. } = history;
     is_harmless &= weak_slots.iter().all(|it| it.cure.is_none());
+    let mut also_missing = Vec::from_iter(weak_slots.iter().flat_map(|it| it.also_missing.clone()));
     problems.extend(weak_slots.into_iter().map(|it| it.problem));
     if let Some(quorum) = store.quorum().filter(|_| !is_moving) {
         let weaknesses = Register::read(store, quorum).await?.weaknesses();
@@ -174,7 +177,7 @@ async fn check_all(store: &Store, progress: Arc<dyn Progress>) -> Result<Report>
         *counts.entry(place).or_default() += 1;
     }
     let database = walk.manifest.database;
-    problems.iter_mut().for_each(|problem| problem.database = Some(database));
+    problems.iter_mut().chain(&mut also_missing).for_each(|it| it.database = Some(database));
     let other_databases = store.retry(|| other_databases(store, database)).await?;
     let (tide, tides, segments) = (walk.head.tide, count_found(&tides), count_found(&segments));
     Ok(Report {
@@ -187,6 +190,7 @@ async fn check_all(store: &Store, progress: Arc<dyn Progress>) -> Result<Report>
         tides,
         segments,
         problems,
+        also_missing,
         kept_writes,
         is_harmless,
         is_moving,

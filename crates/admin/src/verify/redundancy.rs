@@ -23,6 +23,8 @@ pub(crate) struct WeakSlot {
     pub cure: Option<Cure>,
     /// Otherwise a silent place may have the object, or it may never have been in two places.
     pub is_certain: bool,
+    /// The same slot in the other places that lack it. Nothing shows which of them once had it.
+    pub also_missing: Vec<Problem>,
 }
 
 /// A conditional PUT in one place.
@@ -166,7 +168,13 @@ impl Holders {
         {
             if holders.len() < self.majority && holders.insert(place.index()) {
                 let is_certain = was_stored && holders.len() + self.silent <= self.majority;
-                weak.push(WeakSlot { is_certain, ..WeakSlot::new(key, held, entry.clone()) });
+                let others = self.slots.iter().filter(|it| !holders.contains(&it.0.index()));
+                let also_missing = others
+                    .filter(|(_, object)| object.is_none())
+                    .map(|(other, _)| Problem::in_place(other, key, Damage::Missing))
+                    .collect();
+                let slot = WeakSlot::new(key, held, entry.clone());
+                weak.push(WeakSlot { is_certain, also_missing, ..slot });
             }
         }
         weak
@@ -181,7 +189,8 @@ impl WeakSlot {
             None => Damage::Missing,
         };
         let cure = new.map(|new| Cure { place: place.clone(), key, old, new });
-        Self { problem: Problem::in_place(place, key, damage), cure, is_certain: true }
+        let problem = Problem::in_place(place, key, damage);
+        Self { problem, cure, is_certain: true, also_missing: Vec::new() }
     }
 }
 

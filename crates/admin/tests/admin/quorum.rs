@@ -523,3 +523,20 @@ async fn empty_buckets_that_wrong_variables_lead_to_make_no_majority() {
     assert!(repair(&astray(), true, Arc::new(())).await.is_err());
     assert_eq!(wrong.list(None).count().await, 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn verify_names_both_places_that_lack_a_segment() {
+    let rig = Rig::new().await;
+    let key = ObjectKey::Segment(rig.ungathered[1]);
+    rig.lose(&[0], key).await;
+    let mut lacking = Vec::new();
+    for (index, name) in NAMES.iter().enumerate() {
+        if rig.direct(index).get(key).await.unwrap().is_none() {
+            lacking.push(Some(name.to_string()));
+        }
+    }
+    let report = rig.verify().await;
+    let named = report.problems.iter().chain(&report.also_missing);
+    assert_eq!(lacking.len(), 2);
+    assert_eq!(Vec::from_iter(named.map(|it| it.place.clone())), lacking);
+}

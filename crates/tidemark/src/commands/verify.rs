@@ -69,6 +69,9 @@ impl Args {
             let mut problems = report.problems;
             problems.sort_by_key(|problem| !problem.needed);
             problems.iter().for_each(|problem| say!("{problem}"));
+            for problem in &report.also_missing {
+                say!("{problem} too, so either place may have lost it");
+            }
             if let Some(kept) = report.kept_writes.iter().find(|it| it.were_saved()) {
                 bail!(
                     "saved writes of log {} are missing; `tidemark repair` restores them",
