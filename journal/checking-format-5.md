@@ -69,3 +69,33 @@ With [the list of deletes](delayed-writes.md#a-list-of-deletes), none of 192 did
 | The clients' tests of `4b6f65b7`, with its Python and TypeScript clients | 244 pass, and 9 fail as they expect. Rust's client was not run. |
 | Its claims | All 18 groups that ran pass. `commands` was not run. |
 | Its databases, upgraded under load | No write was lost, in all three layouts. |
+
+## Again, after the fixes
+
+We repeated part of the check on a debug build of `e10bc63e`, which has the list of deletes, the upgrade in two swaps, direct reads and the commands that follow a move. The load was 26 to 165.
+**Again no write was lost, and no answer was wrong.** No command refused because of a move.
+
+| Layout | Runs | Passed | Saved writes | Reads |
+|---|--:|--:|--:|--:|
+| one bucket | 7 | 7 | 45,656 | 159,277 |
+| mirrors | 2 | 2 | 10,332 | 36,026 |
+| quorum | 10 | 8 | 76,592 | 293,855 |
+
+| Layout | Runs |
+|---|---|
+| one bucket | `storm --conditions --queries` 72003, `keyed-takeover` 72005, `lost-objects` 72010, `upgrade --apps` 72011, `long-pause` 72013, `wrong-clocks` 72015, `restart-ungathered` 72016 |
+| mirrors | `bad-mirrors` 72007, `upgrade` 72018 |
+| quorum | `upgrade --apps` 72001, **`sites-destroyed` 72002**, `scattered-losses` 72004, `storm --conditions` 72006, `rival-replacements` 72008, `late-twice` 72009, `damaged-place` 72012, **`split-views` 72014**, `forgetful-place` 72017, `ten-minutes --conditions` 72020 |
+
+| Run | Finding | Cause |
+|---|---|---|
+| `sites-destroyed` 72002 | 19 calls timed out. Those that we looked at began just before the gatherer followed a move. | Like a known issue. Not traced. |
+| The same | One `verify` failed. | London was destroyed before the replacement of US-East's bucket had ended, when no other can be spared. |
+| `split-views` 72014 | Eight calls timed out while links were cut, at a load of only 39. | Like a known issue. Not traced. |
+
+- The separate checker held in four more runs, whose faults could now also stop and start every store. None of 96 more delayed writes brought a row back.
+- A quorum of `4b6f65b7` went on writing while `upgrade` was killed up to five times, once with a bucket down. In three runs, all 341 saved writes counted once, no refused one showed, and every old process stopped.
+- 49 of 50 scripts of the last round's bugs pass, and the same one cannot set up its case. So do nine earlier ones about odd stores and pauses.
+- **An export beside a replacement now ends, but took 78 s** over a link that was 600 ms slower. It spent 46 s on the old list of places, and warned that two sound buckets were emptied. Two more took over 60 s. `8e0986b6` is meant to fix that, and was not run.
+
+Not checked: the tokens' shares of the backlog, and any commit after `e10bc63e`.
