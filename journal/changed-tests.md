@@ -1800,7 +1800,7 @@ After that reading, the excuse ends at the first 3 s in which neither a mirror n
 
 ## Three errors of the judges
 
-An independent check met these with fresh seeds. The old judges contradicted the manual, and the records were judged again, with no new run. This has had no second reader yet.
+An independent check met these with fresh seeds. The old judges contradicted the manual, and the records were judged again, with no new run. A second reader agrees.
 
 | Judge | What differs | Strictness |
 |---|---|---|
