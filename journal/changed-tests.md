@@ -1821,7 +1821,7 @@ Second reader: the two scripts of the upgrade are as strict. Neither reaches a f
 ## Forced promotions on real processes
 
 The mix `forced-promotion` had not been run on format 5, and failed (seed 71110). It expected the old processes to go on, and `places set` to bring the old database back.
-[The manual](../docs/places.md#by-force) now says that the new compactors close the old home. This has had no second reader yet.
+[The manual](../docs/places.md#by-force) now says that the new compactors close the old home. A second reader agrees with both rows: no check of data changed.
 
 | Test | What differs | Strictness |
 |---|---|---|

@@ -378,3 +378,22 @@ To read the votes sooner in a term that has no tide gained 1.1 s. That was not e
 
 The tests are `a_term_without_a_tide_is_suspected_sooner`, `a_replica_that_has_the_promise_reads_the_logs…` and `a_backlog_that_the_gatherers_place_has_lost…`.
 The replica still gathers only after 8.3 s, so little time is to spare. The wait for the rival takes 3.1 s of that, and the fence 1.1 s.
+
+## 9,500 seeds on `e10bc63e`
+
+These were 500 seeds of each of the 19 kinds, from 7110000000. 48 runs failed, and 37 of those had a quorum's own kind. None showed a lost write or a wrong row. 10,000 of each kind were not run.
+
+A run ends at its first violation, so one that misses a deadline never compares its rows. We therefore replayed all 48 with 60 s to converge. Nineteen then passed every check, and the others failed as before.
+
+| Runs | Failure | With 60 s |
+|--:|---|---|
+| 11 | A replica took no writes after 10 s, as in `quorum` 7110000282 | Passes |
+| 9 | A replica was late to take writes, or refused one, as in `quorum-losses` 7110000174 | Another deadline, so the same |
+| 6 | A strong read timed out | Five pass. `partial` 7110000000 does not. |
+| 2 | A write did not show after 10 s: `promotion` 7110000472 and `quorum-takeovers` 7110000408 | Passes, so both were late and not lost |
+| 11 | A file still held metadata or deleted rows, or a dead log was still live, as in `moves` 7110000065 | The same |
+| 4 | A false alarm named a segment, as in `quorum-losses` 7110000180 | The same. In the two that were read, one place had lost that segment while another failed. |
+| 2 | A write took 1.01 and 1.03 s to spread while a mirror failed | The same |
+| 1 | A watch was out of date: `dashboards` 7110000069, also on `290b88bb` | Passes. Six watches were reset only 38 to 62 s after their replica's restart. Not traced. |
+| 1 | A resent write was still refused, since its row may have been deleted: `promotion` 7110000241 | The same. This is the price of [refusing in doubt](delayed-writes.md). |
+| 1 | A random number was drawn from an empty range: `quorum-losses` 7110000130 | The same. Not traced; the engine has no such draw, and the simulator has many. |
