@@ -382,6 +382,7 @@ The replica still gathers only after 8.3 s, so little time is to spare. The wait
 ## 9,500 seeds on `e10bc63e`
 
 These were 500 seeds of each of the 19 kinds, from 7110000000. 48 runs failed, and 37 of those had a quorum's own kind. None showed a lost write or a wrong row. 10,000 of each kind were not run.
+In `quorum`, `quorum-takeovers` and `quorum-losses`, 28 of 1,500 failed, against 42 with the same seeds on `290b88bb`.
 
 A run ends at its first violation, so one that misses a deadline never compares its rows. We therefore replayed all 48 with 60 s to converge. Nineteen then passed every check, and the others failed as before.
 
