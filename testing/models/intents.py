@@ -24,6 +24,7 @@ SWITCHES = (
     "intent_awaits_no_floor",
     "intent_outlasts_a_change",
     "intent_outlasts_its_hold",
+    "intent_ends_by_another_log",
     "update_ignores_intents",
     "update_ignores_later_intents",
 )
@@ -51,10 +52,10 @@ class State(NamedTuple):
     has_plain: bool = False
 
 
-def least(tides: tuple[Entry, ...], field: str) -> int:
-    """The lowest of the logs' floors, or of their `oldest_seen`, which is the tidemark."""
+def least(tides: tuple[Entry, ...], field: str, logs: tuple[int, ...] = (0, 1)) -> int:
+    """The lowest of those logs' floors, or of their `oldest_seen`."""
     last = {it.log: getattr(it, field) for it in tides if it.kind == "empty"}
-    return min(last.get(log, 0) for log in (0, 1))
+    return min(last.get(log, 0) for log in logs)
 
 
 def has_changed(tides: tuple[Entry, ...], since: int) -> bool:
@@ -102,7 +103,9 @@ def writer_steps(s: State, switch: str) -> Iterator[tuple[str, State]]:
     if intent > s.arrived:
         may_stamp = switch == "update_ignores_later_intents"
     else:
-        is_open = intent > least(known, "oldest_seen") and not has_changed(known, s.announced)
+        holder = 1 - DELETER if switch == "intent_ends_by_another_log" else DELETER
+        is_held = intent > least(known, "oldest_seen", (holder,))
+        is_open = is_held and not has_changed(known, s.announced)
         may_stamp = not is_open or switch == "update_ignores_intents"
     if may_stamp and not number(known, "delete"):
         update = Entry("update", s.writer_at, s.arrived)

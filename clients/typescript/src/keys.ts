@@ -1,15 +1,18 @@
 /**
  * Making idempotency keys, and deciding when a write must keep its key. No I/O.
  *
- * A key is `tidemark:BORN.NAME@HOME`. `BORN` follows the replicas' `clock`, and `HOME` is the log of
- * the replica that gets the first attempt. Both come from `/readyz` or from earlier writes. A key
- * with no home, or with a wrong one, is just as safe, and its write takes longer.
+ * A key is `tidemark:BORN.NAME@HOME`. `BORN` is when the call began, by the replicas' `clock`, and
+ * `HOME` is the log of the replica that gets the first attempt. Both come from `/readyz` or from
+ * earlier writes. A key with no home, or with a wrong one, is just as safe, and its write takes
+ * longer.
  */
 
 /** The most answers in a row that must agree on a home before it is used. */
 const MAX_CONFIRMATIONS = 64;
 /** The wall clock gains more than this on the monotonic one only if the machine sleeps, or it is set. */
 const MAX_DRIFT_MS = 1000;
+/** A home takes a key by the fast path for 3 s. An attempt that came later would only wait for it. */
+const MAX_AGE_FOR_HOME_MS = 2000;
 
 /** What a replica adds to its answer to a keyed write. */
 export interface Hints {
@@ -68,14 +71,20 @@ export class Keys {
     return this.#offsetMs !== undefined && !this.hasClock;
   }
 
-  make(home: Home | undefined): string {
+  /** The replicas' time, or else this machine's. */
+  get nowMs(): number {
     const offsetMs = this.#offsetMs;
-    const nowMs =
-      offsetMs === undefined ? Date.now() : performance.now() + offsetMs + this.#sleptMs;
+    return offsetMs === undefined ? Date.now() : performance.now() + offsetMs + this.#sleptMs;
+  }
+
+  /** A new key for a call that began at `beganMs`. */
+  make(beganMs: number, home: Home | undefined): string {
+    const born = Math.max(Math.floor(beganMs / 1000), 0);
+    const isYoung = this.nowMs - 1000 * born < MAX_AGE_FOR_HOME_MS;
     // A counter would be copied by a snapshot of the process.
     const bytes = crypto.getRandomValues(new Uint8Array(12));
     const name = Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
-    return `tidemark:${Math.max(Math.floor(nowMs / 1000), 0)}.${name}${home?.suffix() ?? ""}`;
+    return `tidemark:${born}.${name}${home && isYoung ? home.suffix() : ""}`;
   }
 
   /** Notes an answer from the replica with `home`. One that has no log may not know the time. */
@@ -99,6 +108,9 @@ export class Attempts {
   key: string;
   /** If the caller chose the key, another call may have sent it. */
   mayBeStored: boolean;
+  readonly #beganMs = performance.now();
+  /** That moment by the replicas' clock, once known. The monotonic clock would miss a sleep. */
+  #dateMs = Infinity;
   #wasRedated = false;
 
   /** `mayRepeat` says that the transport may send a request twice, and show only the last answer. */
@@ -111,10 +123,16 @@ export class Attempts {
     this.mayBeStored = key !== undefined;
   }
 
-  /** While no attempt may be stored, each gets a new key with its own replica as home. */
+  /**
+   * While no attempt may be stored, each gets a new key with its own replica as home. All have the
+   * date of the call, so that none undoes a delete that came after it began.
+   */
   keyFor(home: Home | undefined): string {
+    if (this.mayBeStored) return this.key;
+    const dateMs = Math.min(this.#dateMs, this.keys.nowMs - (performance.now() - this.#beganMs));
+    if (this.keys.hasClock) this.#dateMs = dateMs;
     // A key that must go on to another replica would wait there for its home.
-    if (!this.mayBeStored) this.key = this.keys.make(this.mayRepeat ? undefined : home);
+    this.key = this.keys.make(dateMs, this.mayRepeat ? undefined : home);
     return this.key;
   }
 
@@ -127,6 +145,7 @@ export class Attempts {
     if ((code === "key_expired" || code === "invalid") && hasClock && !this.mayBeStored) {
       const isFirst = !this.#wasRedated;
       this.#wasRedated = true;
+      this.#dateMs = Infinity;
       return isFirst;
     }
     this.mayBeStored ||= !isRefused;

@@ -30,8 +30,15 @@ type ConditionTest =
   | { counter: string; at_least: number | bigint }
   | { counter: string; at_most: number | bigint }
   | { set: string; member: string; exists: boolean }
-  | { unchanged_since: number }
-  | { not_deleted_since: number };
+  | { unchanged_since: Since }
+  | { not_deleted_since: Since };
+
+/** How a condition names an earlier read. */
+type Since = number | Pick<Version, "tide" | "logs">;
+
+function since(read: Since): Since {
+  return typeof read === "object" ? { tide: read.tide, logs: read.logs } : read;
+}
 
 /** Names a row, and makes the operations that change it and the conditions that test it. */
 export class RowId {
@@ -144,14 +151,17 @@ export class RowId {
     return this.#test({ set: field, member, exists: false });
   }
 
-  /** No tide after this one has a write to the row. Give it the `version.tide` of a read. */
-  unchangedSince(tide: number): Condition {
-    return this.#test({ unchanged_since: tide });
+  /**
+   * Nothing has been written to the row since the read with this `version`. A tide's number will do
+   * if that read was strong.
+   */
+  unchangedSince(read: Since): Condition {
+    return this.#test({ unchanged_since: since(read) });
   }
 
-  /** No tide after this one deletes the row, whether or not it exists again. */
-  notDeletedSince(tide: number): Condition {
-    return this.#test({ not_deleted_since: tide });
+  /** The row has not been deleted since that read, whether or not it exists again. */
+  notDeletedSince(read: Since): Condition {
+    return this.#test({ not_deleted_since: since(read) });
   }
 
   #op(op: Op["op"], details: object): Op {

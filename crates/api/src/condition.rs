@@ -6,9 +6,9 @@ use std::marker::PhantomData;
 use serde::de::value::SeqAccessDeserializer;
 use serde::de::{SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
-use tidemark_crdt::{Condition, Invalid, Json, Precondition, RowKey, Test, Text, TideNo, limits};
+use tidemark_crdt::{Condition, Invalid, Json, Precondition, RowKey, Test, Text, limits};
 
-use crate::{list_of_up_to, present};
+use crate::{Since, list_of_up_to, present};
 
 /// A condition as the HTTP API encodes it. [`parse_conditions`] checks it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -42,12 +42,12 @@ pub struct JsonCondition {
     /// For a counter or a register.
     #[serde(default, deserialize_with = "present", skip_serializing_if = "Option::is_none")]
     pub at_most: Option<Json>,
-    /// For the row: a tide after which nothing was written to it.
+    /// For the row: a read after which nothing was written to it.
     #[serde(default, deserialize_with = "present", skip_serializing_if = "Option::is_none")]
-    pub unchanged_since: Option<TideNo>,
-    /// For the row: a tide after which it was not deleted.
+    pub unchanged_since: Option<Since>,
+    /// For the row: a read after which it was not deleted.
     #[serde(default, deserialize_with = "present", skip_serializing_if = "Option::is_none")]
-    pub not_deleted_since: Option<TideNo>,
+    pub not_deleted_since: Option<Since>,
 }
 
 /// The precondition for a write's `if`.
@@ -96,10 +96,10 @@ impl JsonCondition {
                 (None, None),
             ) => Test::Member { field, member, exists },
             ((None, None, None, None), (None, None, None, None), (Some(since), None)) => {
-                Test::Unchanged { since }
+                since.test(|since| Test::Unchanged { since }, Test::UnchangedSinceVersion)
             }
             ((None, None, None, None), (None, None, None, None), (None, Some(since))) => {
-                Test::NotDeleted { since }
+                since.test(|since| Test::NotDeleted { since }, Test::NotDeletedSinceVersion)
             }
             _ => {
                 let why = "a condition takes `table`, `key` and exactly one test: `exists`; \

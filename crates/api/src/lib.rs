@@ -15,6 +15,7 @@ mod list;
 mod op;
 mod pull;
 mod query;
+mod since;
 mod totals;
 mod value;
 
@@ -25,5 +26,6 @@ pub use list::list_of_up_to;
 pub use op::{JsonOp, OpKind, parse_batch, present};
 pub use pull::Pull;
 pub use query::Query;
+pub use since::Since;
 pub use totals::{Group, Groups, Totals};
 pub use value::to_json;

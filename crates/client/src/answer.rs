@@ -66,6 +66,12 @@ impl Version {
     }
 }
 
+impl From<&Version> for tidemark_api::Since {
+    fn from(version: &Version) -> Self {
+        Self::Version { tide: version.tide, logs: version.logs.clone() }
+    }
+}
+
 /// What a read found, and how current that is.
 #[derive(Clone, Debug)]
 pub struct Answer<T> {

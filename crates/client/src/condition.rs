@@ -1,7 +1,7 @@
 //! What a conditional write requires of a row.
 
 use serde::{Deserialize, Serialize};
-use tidemark_api::{JsonCondition, to_json};
+use tidemark_api::{JsonCondition, Since, to_json};
 use tidemark_crdt::Json;
 
 use crate::{Error, RowId};
@@ -109,14 +109,15 @@ impl RowId {
         self.test(on_member(field, member, false))
     }
 
-    /// No tide after this one has a write to the row. Give it the `version.tide` of a read.
-    pub fn unchanged_since(&self, tide: u64) -> Condition {
-        self.test(JsonCondition { unchanged_since: Some(tide), ..Default::default() })
+    /// Nothing has been written to the row since the read with this [`Version`](crate::Version). A tide's
+    /// number will do if that read was strong.
+    pub fn unchanged_since(&self, read: impl Into<Since>) -> Condition {
+        self.test(JsonCondition { unchanged_since: Some(read.into()), ..Default::default() })
     }
 
-    /// No tide after this one deletes the row, whether or not it exists again.
-    pub fn not_deleted_since(&self, tide: u64) -> Condition {
-        self.test(JsonCondition { not_deleted_since: Some(tide), ..Default::default() })
+    /// The row has not been deleted since that read, whether or not it exists again.
+    pub fn not_deleted_since(&self, read: impl Into<Since>) -> Condition {
+        self.test(JsonCondition { not_deleted_since: Some(read.into()), ..Default::default() })
     }
 
     fn with_value(

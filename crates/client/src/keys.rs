@@ -1,7 +1,7 @@
 //! Making idempotency keys. No I/O.
 //!
-//! A key is `tidemark:BORN.NAME@HOME`. `BORN` follows the replicas' `clock`, and `HOME` is the log
-//! of the replica that gets the first attempt. Both are learned from `/readyz` or from earlier
+//! A key is `tidemark:BORN.NAME@HOME`. `BORN` is when the call began, by the replicas' `clock`, and
+//! `HOME` is the log of the replica that gets the first attempt. Both are learned from `/readyz` or from earlier
 //! writes. A key with no home, or with a wrong one, is just as safe, and its write takes longer.
 //! See rule K4 in `docs/protocol.md`.
 
@@ -18,6 +18,30 @@ const NAME_BYTES: usize = 12;
 const MAX_CONFIRMATIONS: u32 = 64;
 /// The wall clock gains more than this on the monotonic one only if the machine sleeps, or it is set.
 const MAX_DRIFT: Duration = Duration::from_secs(1);
+
+/// A home takes a key by the fast path for 3 s. An attempt that came later would only wait for it.
+const MAX_AGE_FOR_HOME_S: u64 = 2;
+
+/// When a call began. All its keys have that date, so that no attempt undoes a later delete.
+#[derive(Debug)]
+pub(crate) struct CallStart {
+    monotonic: Instant,
+    /// By the replicas' clock, once that is known. The monotonic clock would miss a sleep.
+    clock: Option<Duration>,
+}
+
+impl Default for CallStart {
+    fn default() -> Self {
+        Self { monotonic: Instant::now(), clock: None }
+    }
+}
+
+impl CallStart {
+    /// Notes that a replica has rejected the date.
+    pub fn forget_date(&mut self) {
+        self.clock = None;
+    }
+}
 
 /// What a replica adds to its answer to a keyed write.
 #[derive(Clone, Copy, Debug, Default, Deserialize)]
@@ -101,25 +125,28 @@ impl Keys {
         self.state().clock.is_some_and(|reading| reading.slept().is_some())
     }
 
-    /// A new key, whose first attempt will go to `replica`.
-    pub fn make(&self, replica: usize) -> String {
-        let key = self.make_without_home();
-        match self.state().homes[replica].trusted() {
-            Some(home) => format!("{key}@{home}"),
-            None => key,
-        }
-    }
-
-    /// A new key that names no home, as that of a conditional write must.
-    pub fn make_without_home(&self) -> String {
-        let now = match self.state().clock {
+    /// A new key for the call with `start`. It names the home at `replica`, if that may still take it by
+    /// the fast path.
+    pub fn make(&self, start: &mut CallStart, replica: Option<usize>) -> String {
+        let state = self.state();
+        let now = match state.clock {
             Some(reading) => reading.now(),
             None => SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
         };
+        let born = now.saturating_sub(start.monotonic.elapsed()).min(start.clock.unwrap_or(now));
+        if state.clock.is_some_and(|reading| reading.slept().is_none()) {
+            start.clock = Some(born);
+        }
+        let born = born.as_secs();
         // A counter, or a generator in this process, would be copied by a fork.
         let mut name = [0; 16];
         SysRng.try_fill_bytes(&mut name[..NAME_BYTES]).expect("the system has random bytes");
-        format!("tidemark:{}.{:x}", now.as_secs(), u128::from_le_bytes(name))
+        let key = format!("tidemark:{born}.{:x}", u128::from_le_bytes(name));
+        let is_young = now.as_secs() - born < MAX_AGE_FOR_HOME_S;
+        match replica.filter(|_| is_young).and_then(|it| state.homes[it].trusted()) {
+            Some(home) => format!("{key}@{home}"),
+            None => key,
+        }
     }
 
     /// Records the hints in the answer of `replica` to a request that was `sent` then. A replica
@@ -150,11 +177,27 @@ impl Keys {
 mod tests {
     use super::*;
 
+    fn make(keys: &Keys) -> String {
+        keys.make(&mut CallStart::default(), Some(0))
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn every_key_of_a_call_has_its_start_by_the_replicas_clock_and_a_late_one_has_no_home() {
+        let (keys, mut start) = (Keys::new(1), CallStart::default());
+        tokio::time::advance(Duration::from_secs(1)).await;
+        keys.record_hints(0, Hints { clock: Some(1001.5), home: Some(7) }, Instant::now());
+        let first = keys.make(&mut start, Some(0));
+        assert!(first.starts_with("tidemark:1000.") && first.ends_with("@7"), "{first}");
+        tokio::time::advance(Duration::from_secs(5)).await;
+        let late = keys.make(&mut start, Some(0));
+        assert!(late.starts_with("tidemark:1000.") && !late.contains('@'), "{late}");
+    }
+
     #[test]
     fn copies_of_one_state_make_different_keys() {
         let keys = Keys::new(1);
         let copy = Keys(Mutex::new(keys.state().clone()));
-        let name = |keys: &Keys| keys.make(0).split_once('.').unwrap().1.to_owned();
+        let name = |keys: &Keys| make(keys).split_once('.').unwrap().1.to_owned();
         assert_ne!(name(&keys), name(&copy));
     }
 
@@ -167,13 +210,13 @@ mod tests {
                 Hints { clock: Some(1_800_000_000.5), home: Some(home) },
                 Instant::now(),
             );
-            keys.make(0).contains('@')
+            make(&keys).contains('@')
         };
-        assert!(!keys.make(0).contains('@'));
-        assert!(names_home_after(7) && keys.make(0).ends_with("@7"));
+        assert!(!make(&keys).contains('@'));
+        assert!(names_home_after(7) && make(&keys).ends_with("@7"));
         assert_eq!([8, 8, 9, 9, 9, 8, 8].map(names_home_after).iter().filter(|&&it| it).count(), 1);
         assert!([8; 7].map(names_home_after)[6]);
         keys.record_hints(0, Hints { clock: Some(1_800_000_001.0), home: None }, Instant::now());
-        assert!(!keys.make(0).contains('@'), "a replica that drains is no home");
+        assert!(!make(&keys).contains('@'), "a replica that drains is no home");
     }
 }

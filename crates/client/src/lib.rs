@@ -49,7 +49,7 @@ mod watch;
 mod write;
 mod writers;
 
-pub use tidemark_api::{Code, Group, Groups, Pull, Query, Totals};
+pub use tidemark_api::{Code, Group, Groups, Pull, Query, Since, Totals};
 pub use tidemark_crdt::Json;
 
 pub use self::answer::{Answer, Digest, Fields, Page, Row, Saved, Version};

@@ -10,7 +10,7 @@ use tokio::time::Instant;
 
 use crate::client::json_body;
 use crate::fleet::{Access, Attempt, ExpectedLatency, Failure, check_token};
-use crate::keys::Hints;
+use crate::keys::{CallStart, Hints};
 use crate::{Client, Code, Condition, Error, Op, Pull, RowId, Saved, WriteError};
 
 /// How to make a write.
@@ -41,6 +41,7 @@ pub struct WriteOptions {
 /// What is known of the attempts of one write.
 #[derive(Default)]
 struct Attempts {
+    start: CallStart,
     /// The key of the last attempt.
     key: Option<String>,
     /// When that attempt began.
@@ -58,7 +59,7 @@ struct Attempts {
 
 impl Attempts {
     /// Records why the last attempt failed. While no attempt may have been stored, the next gets a
-    /// new key, which can name its own replica as the home.
+    /// new key of the same date, which can name its own replica as the home.
     fn on_failure(&mut self, failure: &mut Failure) {
         let code = failure.error.code();
         self.may_be_stored |= failure.may_be_repeat;
@@ -68,6 +69,7 @@ impl Attempts {
         if may_be_misdated && !self.may_be_stored {
             (failure.refused, failure.is_final) = (true, self.was_redated);
             self.was_redated = true;
+            self.start.forget_date();
         }
         self.may_be_stored |= !failure.refused;
         self.is_in_doubt |= !failure.refused;
@@ -161,9 +163,9 @@ impl Client {
             let mut attempts = lock();
             let began = *attempts.began.insert(Instant::now());
             let key = attempts.key.take().filter(|_| attempts.may_be_stored);
-            let make =
-                || if is_conditional { keys.make_without_home() } else { keys.make(replica) };
-            let key = attempts.key.insert(key.unwrap_or_else(make));
+            let home = Some(replica).filter(|_| !is_conditional);
+            let key = key.unwrap_or_else(|| keys.make(&mut attempts.start, home));
+            let key = attempts.key.insert(key);
             let request = attempt.request(Method::POST, "/v1/write", sent);
             let request = body(request).query(&[("pull", pull)]);
             let request = request.header("Idempotency-Key", key_header(key));

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use crate::key::check_length;
 use crate::{
-    Change, ElementKey, FieldKind, Invalid, Json, Op, RowKey, Tested, Text, TideNo, check_name,
-    limits,
+    Change, ElementKey, FieldKind, Invalid, Json, Op, Past, RowKey, Tested, Text, TideNo,
+    check_name, limits,
 };
 
 /// What a write requires of the database.
@@ -48,14 +48,18 @@ pub enum Test {
     AtMost { field: Text, bound: i128 },
     /// Whether `member` `exists` in the set `field`.
     Member { field: Text, member: Text, exists: bool },
-    /// No tide after `since` has a write to the row. False if the replica cannot tell.
+    /// No tide after `since` has a write to the row. False if those tides are no longer kept.
     Unchanged { since: TideNo },
-    /// No tide after `since` deletes the row. False if the replica cannot tell.
+    /// No tide after `since` deletes the row.
     NotDeleted { since: TideNo },
     /// The register `field` is a number, and is `bound` or more.
     RegisterAtLeast { field: Text, bound: Json },
     /// The register `field` is a number, and is `bound` or less.
     RegisterAtMost { field: Text, bound: Json },
+    /// As [`Self::Unchanged`], without the writes that a read showed before a tide had them.
+    UnchangedSinceVersion(Past),
+    /// The same for [`Self::NotDeleted`].
+    NotDeletedSinceVersion(Past),
 }
 
 /// The first condition of a write that is false.
@@ -81,10 +85,35 @@ impl FailedCondition {
 }
 
 impl Test {
+    /// Whether this is `unchanged_since`.
+    pub fn is_of_changes(&self) -> bool {
+        matches!(self, Self::Unchanged { .. } | Self::UnchangedSinceVersion(_))
+    }
+
+    /// Whether this is `not_deleted_since`.
+    pub fn is_of_deletes(&self) -> bool {
+        matches!(self, Self::NotDeleted { .. } | Self::NotDeletedSinceVersion(_))
+    }
+
+    /// What the earlier read has shown, for either of those tests.
+    pub fn since(&self) -> Option<Past> {
+        match self {
+            Self::Unchanged { since } | Self::NotDeleted { since } => Some(Past::of_tides(*since)),
+            Self::UnchangedSinceVersion(read) | Self::NotDeletedSinceVersion(read) => {
+                Some(read.clone())
+            }
+            _ => None,
+        }
+    }
+
     /// The element that the test names, unless it concerns the whole row.
     pub fn element(&self) -> Option<ElementKey> {
         let (kind, field, member) = match self {
-            Self::Row { .. } | Self::Unchanged { .. } | Self::NotDeleted { .. } => return None,
+            Self::Row { .. }
+            | Self::Unchanged { .. }
+            | Self::NotDeleted { .. }
+            | Self::UnchangedSinceVersion(_)
+            | Self::NotDeletedSinceVersion(_) => return None,
             Self::Register { field, .. }
             | Self::Equals { field, .. }
             | Self::RegisterAtLeast { field, .. }
@@ -123,7 +152,7 @@ impl Precondition {
         }
         let rows = BTreeSet::from_iter(self.named_rows(ops));
         // A delete that such a write has not seen overrules it, so a busy row need not hold it up.
-        let tests_deletes = |it: &Condition| matches!(it.test, Test::NotDeleted { .. });
+        let tests_deletes = |it: &Condition| it.test.is_of_deletes();
         let needs_none = rows.len() == 1 && self.conditions().iter().all(tests_deletes);
         if needs_none { BTreeSet::new() } else { rows }
     }
@@ -132,8 +161,7 @@ impl Precondition {
     pub fn tested(&self, ops: &[Op]) -> Tested {
         let takes_out = |op: &Op| matches!(op.change, Change::Delete | Change::Unset { .. });
         let is_taken_out = |row| ops.iter().any(|op| takes_out(op) && &op.row == row);
-        let mut unchanged =
-            self.conditions().iter().filter(|it| matches!(it.test, Test::Unchanged { .. }));
+        let mut unchanged = self.conditions().iter().filter(|it| it.test.is_of_changes());
         if unchanged.any(|it| is_taken_out(&it.row)) {
             Tested::Unchanged
         } else if matches!(self, Self::None) || !self.guards(ops).is_empty() {

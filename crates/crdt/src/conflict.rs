@@ -124,8 +124,8 @@ impl Read {
     /// tombstone.
     pub fn of(test: &Test, row: &Row) -> Self {
         match test {
-            Test::Row { .. } | Test::Unchanged { .. } => Self::Row,
-            Test::NotDeleted { .. } => Self::Deletes,
+            Test::Row { .. } | Test::Unchanged { .. } | Test::UnchangedSinceVersion(_) => Self::Row,
+            Test::NotDeleted { .. } | Test::NotDeletedSinceVersion(_) => Self::Deletes,
             Test::Register { field, .. }
             | Test::Equals { field, .. }
             | Test::RegisterAtLeast { field, .. }

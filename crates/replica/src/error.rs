@@ -25,19 +25,26 @@ pub enum Error {
     /// `if_exists` named a row that is not there.
     #[error("the row {0:?} does not exist; leave out `if_exists` to create it")]
     NoSuchRow(RowKey),
-    /// By the clocks, the row was deleted during the write's strong pull.
+    /// By the clocks, the row was deleted while the write was on its way, or during its strong pull.
     #[error(
         "the row {0:?} was deleted while this write waited; send the write again only if it \
          should start a new row"
     )]
     RowDeleted(RowKey),
-    /// The write was delayed, and the replica's list of deletes does not reach back to its first sending.
+    /// The write was delayed, and neither the replica's list of deletes nor the tides in the bucket reach
+    /// back to its first sending.
     #[error(
-        "the row {0:?} does not exist, and this replica cannot tell whether it was deleted after \
-         the time in the idempotency key; use another replica, or read the row and send the write \
-         again with that session token"
+        "this replica cannot tell whether the row {0:?} was deleted after the time in the \
+         idempotency key; use another replica, or read the row and send the write again with that \
+         session token"
     )]
     MayBeDeleted(RowKey),
+    /// The same holds for the tide of a `not_deleted_since`.
+    #[error(
+        "this replica cannot tell what was deleted since the tide {0}, which is older than `keep`; \
+         use another replica, or read the row again"
+    )]
+    TideTooOld(TideNo),
     /// A condition of the write was false.
     #[error(
         "the condition if[{index}] is false, so nothing was changed{}",
@@ -180,7 +187,10 @@ impl ApiError for Error {
             Self::BucketUnreachable => Code::BucketUnreachable,
             Self::NotReady | Self::ClocksDisagree => Code::NotReady,
             Self::BehindSession => Code::BehindSession,
-            Self::Unavailable(_) | Self::NoIndex(_) | Self::MayBeDeleted(_) => Code::Unavailable,
+            Self::Unavailable(_)
+            | Self::NoIndex(_)
+            | Self::MayBeDeleted(_)
+            | Self::TideTooOld(_) => Code::Unavailable,
             Self::Corrupt(_) => Code::Corrupt,
             Self::Timeout => Code::Timeout,
         }

@@ -73,6 +73,8 @@ pub struct Plan {
     pub keyed_writes: f64,
     /// The share of those keys that are plain.
     pub plain_keys: f64,
+    /// The share of keyed writes of which every attempt is held up for seconds on its way.
+    pub delayed_writes: f64,
     /// Whether a workload also has clients that make conditional writes.
     pub conditional_writes: bool,
     /// Whether an operator changes `remember` during a random run.
@@ -109,6 +111,7 @@ impl Default for Plan {
             has_tcp: false,
             keyed_writes: 0.0,
             plain_keys: 0.0,
+            delayed_writes: 0.0,
             conditional_writes: false,
             changes_remember: false,
             expire: false,

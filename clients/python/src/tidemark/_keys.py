@@ -1,10 +1,12 @@
 """Making idempotency keys, and deciding when a write must keep its key. No I/O.
 
-A key is `tidemark:BORN.NAME@HOME`. `BORN` follows the replicas' `clock`, and `HOME` is the log of
-the replica that gets the first attempt. Both come from `/readyz` or from earlier writes. A key
-with no home, or with a wrong one, is just as safe, and its write takes longer.
+A key is `tidemark:BORN.NAME@HOME`. `BORN` is when the call began, by the replicas' `clock`, and
+`HOME` is the log of the replica that gets the first attempt. Both come from `/readyz` or from
+earlier writes. A key with no home, or with a wrong one, is just as safe, and its write takes
+longer.
 """
 
+import math
 import secrets
 import time
 from dataclasses import dataclass
@@ -14,6 +16,8 @@ from typing import Any
 MAX_CONFIRMATIONS = 64
 # The wall clock gains more seconds on the monotonic one only if the machine sleeps, or it is set.
 MAX_DRIFT = 1.0
+# A home takes a key by the fast path for 3 s. An attempt that came later would only wait for it.
+MAX_AGE_FOR_HOME = 2
 
 
 @dataclass
@@ -66,14 +70,19 @@ class Keys:
         """Whether the time was known, until this machine slept or its wall clock was set."""
         return self._offset is not None and not self.has_clock
 
-    def make(self, replica: int | None) -> str:
-        """A new key, whose home is at `replica`, if there is one."""
+    def now(self) -> float:
+        """The replicas' time, or else this machine's."""
         offset = self._offset
-        now = time.time() if offset is None else time.monotonic() + offset + self._slept()
+        return time.time() if offset is None else time.monotonic() + offset + self._slept()
+
+    def make(self, began: float, replica: int | None) -> str:
+        """A new key for a call that `began` then. Its home is at `replica`, if there is one."""
+        born = max(int(began), 0)
         # Drawn each time, since a fork or a copy of the client would repeat a counter.
         name = secrets.token_urlsafe(12)
-        home = "" if replica is None else self._homes[replica].suffix()
-        return f"tidemark:{max(int(now), 0)}.{name}{home}"
+        is_young = self.now() - born < MAX_AGE_FOR_HOME
+        home = self._homes[replica].suffix() if replica is not None and is_young else ""
+        return f"tidemark:{born}.{name}{home}"
 
     def learn(self, replica: int, answer: dict[str, Any], sent: float) -> None:
         """Notes an answer from `replica`. A replica with no log yet may not know the time."""
@@ -99,14 +108,23 @@ class Attempts:
     def __init__(self, keys: Keys, key: str | None) -> None:
         self._keys = keys
         self.key = key or ""
+        self._began = time.monotonic()
+        # That moment by the replicas' clock, once known. The monotonic clock would miss a sleep.
+        self._date = math.inf
         self._was_redated = False
         # If the caller chose the key, another call may have sent it.
         self.may_be_stored = key is not None
 
     def key_for(self, replica: int | None) -> str:
-        """While no attempt may be stored, each gets a new key with its own replica as home."""
+        """While no attempt may be stored, each gets a new key with its own replica as home.
+
+        All have the date of the call, so that none undoes a delete that came after it began.
+        """
         if not self.may_be_stored:
-            self.key = self._keys.make(replica)
+            date = min(self._date, self._keys.now() - (time.monotonic() - self._began))
+            if self._keys.has_clock:
+                self._date = date
+            self.key = self._keys.make(date, replica)
         return self.key
 
     def failed(self, code: str, refused: bool, has_clock: bool, may_be_repeat: bool) -> bool:
@@ -117,6 +135,7 @@ class Attempts:
         # Until the first answer, keys are dated by this machine's clock, which may be wrong.
         if code in ("key_expired", "invalid") and has_clock and not self.may_be_stored:
             is_first, self._was_redated = not self._was_redated, True
+            self._date = math.inf
             return is_first
         self.may_be_stored |= not refused
         return False

@@ -125,13 +125,13 @@ class RowId:
         """A set does not have this member."""
         return self._test(set=field, member=member, exists=False)
 
-    def unchanged_since(self, tide: int) -> Condition:
-        """No tide after this one has a write to the row. Give it the `version.tide` of a read."""
-        return self._test(unchanged_since=tide)
+    def unchanged_since(self, tide: "Version | int") -> Condition:
+        """Nothing has been written to the row since a read. Give it that read's `version`."""
+        return self._test(unchanged_since=_since(tide))
 
-    def not_deleted_since(self, tide: int) -> Condition:
-        """No tide after this one deletes the row, whether or not it exists again."""
-        return self._test(not_deleted_since=tide)
+    def not_deleted_since(self, tide: "Version | int") -> Condition:
+        """The row has not been deleted since that read, whether or not it exists again."""
+        return self._test(not_deleted_since=_since(tide))
 
     def _test(self, **test: object) -> Condition:
         return Condition({"table": self.table, "key": self.key, **test})
@@ -181,6 +181,18 @@ class Version:
         """Whether a read at this version reflects that write."""
         # A log that is no longer listed has ended, and is included whole.
         return write.log < self.next_log and write.seq <= self.logs.get(write.log, write.seq)
+
+
+class TideOfRead(int):
+    """The tide of a read that also showed newer writes of its replica, which conditions allow for."""
+
+    plus: dict[str, int]
+
+
+def _since(read: Version | int) -> object:
+    if isinstance(read, Version):
+        return {"tide": int(read.tide), "logs": {str(log): seq for log, seq in read.logs.items()}}
+    return {"tide": int(read), "plus": read.plus} if isinstance(read, TideOfRead) else read
 
 
 @dataclass(frozen=True, slots=True)

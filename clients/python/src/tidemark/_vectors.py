@@ -6,7 +6,7 @@ that the client has, as with `If-None-Match`, and the answer leaves it out if it
 
 from typing import Any, NamedTuple
 
-from ._model import Version
+from ._model import TideOfRead, Version
 
 
 class Vector(NamedTuple):
@@ -26,7 +26,11 @@ def complete(sent: Any, known: Vector) -> tuple[Version, Vector]:
         known = Vector(sent.get("id", NO_VECTOR.id), sent["next_log"], _by_log(sent["logs"]))
     elif sent["id"] != known.id:
         raise ValueError("the answer names a vector that the request did not")
-    return Version(sent["tide"], known.next_log, known.logs | _by_log(sent.get("plus", {}))), known
+    tide, plus = sent["tide"], sent.get("plus", {})
+    if plus:
+        tide = TideOfRead(tide)
+        tide.plus = plus
+    return Version(tide, known.next_log, known.logs | _by_log(plus)), known
 
 
 def _by_log(segments: dict[str, int]) -> dict[int, int]:

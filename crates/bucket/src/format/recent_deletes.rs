@@ -16,7 +16,7 @@ use crate::sst::{Block, KeyHash, Source};
 /// A time is taken for wrong if it is this far after both the store's and the gatherer's.
 const MAX_AHEAD_MS: u64 = 60_000;
 
-/// The deletes in the tides up to some tide, without the checked ones.
+/// The deletes in the tides up to some tide.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RecentDeletes {
     /// In the order of their tides.
@@ -81,7 +81,7 @@ impl RecentDeletes {
                 position,
                 timestamp,
             };
-            self.listed.extend(tombstone.deletes().iter().filter(|it| !it.is_checked()).map(list));
+            self.listed.extend(tombstone.deletes().iter().map(list));
         }
     }
 
@@ -139,10 +139,20 @@ impl RecentDeletes {
             .map(|it| (it.row, it.tide, it.position))
     }
 
-    /// Whether [`Self::since`] misses no delete.
-    pub fn is_complete_since(&self, since_ms: Timestamp, known: &Past) -> bool {
+    /// The last tide of which [`Self::since`] may miss a delete, if there is one.
+    pub fn incomplete_up_to(&self, since_ms: Timestamp, known: &Past) -> Option<TideNo> {
         let (tide, timestamp) = self.forgotten;
-        tide <= known.seen || timestamp < since_ms
+        (tide > known.seen && timestamp >= since_ms).then_some(tide)
+    }
+
+    /// The last tide with a delete that is not listed, or 0.
+    pub fn last_forgotten_tide(&self) -> TideNo {
+        self.forgotten.0
+    }
+
+    /// The memory of the listed deletes, in bytes.
+    pub fn memory(&self) -> usize {
+        self.listed.capacity() * Self::MEMORY_OF_ONE
     }
 
     fn count_up_to(&self, tide: TideNo) -> usize {
@@ -189,7 +199,8 @@ mod tests {
     /// How many deletes from the second `since_s` on are listed, if that is all of them.
     fn count(deletes: &RecentDeletes, since_s: u64) -> Option<usize> {
         let (since_ms, known) = (since_s * 1000, Past::of_tides(0));
-        deletes.is_complete_since(since_ms, &known).then(|| deletes.since(since_ms, &known).count())
+        let is_complete = deletes.incomplete_up_to(since_ms, &known).is_none();
+        is_complete.then(|| deletes.since(since_ms, &known).count())
     }
 
     #[test]
@@ -198,7 +209,11 @@ mod tests {
         let deletes = RecentDeletes::of_tides(&tides.map(|(tide, rows)| deleting(tide, rows)));
         let counts = [10, 12, 13, 14, 15].map(|since_s| count(&deletes, since_s));
         assert_eq!(counts, [None, None, Some(201), Some(1), Some(0)]);
-        assert!(deletes.is_complete_since(0, &Past::of_tides(12)), "a token covers the others");
+        assert_eq!(
+            deletes.incomplete_up_to(0, &Past::of_tides(12)),
+            None,
+            "a token covers the rest"
+        );
     }
 
     #[test]

@@ -7,7 +7,7 @@
 //! Large values that differ as text are compared without the lock too. That verdict stands while the
 //! register has the same text.
 //!
-//! A test of the tides since an earlier read needs no row. It is false if one of them has left memory.
+//! A test of the tides since an earlier read needs no row, and is left to `since`.
 
 use std::cmp::Ordering;
 use std::collections::BTreeSet;
@@ -17,13 +17,13 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::try_join_all;
 use tidemark_crdt::{
-    Bound, Check, Condition, ElementKey, FailedCondition, FieldKind, Json, Past, Read, Row, RowKey,
-    Test, Text, TideNo,
+    Bound, Check, Condition, ElementKey, FailedCondition, FieldKind, Json, Read, Row, RowKey, Test,
+    Text, TideNo,
 };
 use tokio::time::{Instant, timeout_at};
 
 use super::fetch::{Fetched, with_rows_from};
-use super::{Verdict, read_view};
+use super::{SinceTests, Verdict, read_view};
 use crate::Error;
 use crate::admission::cpu::Background;
 use crate::cache::View;
@@ -76,6 +76,7 @@ enum Pending {
 pub(crate) async fn check_conditions<T>(
     shared: &Shared,
     conditions: &[Condition],
+    since_tests: &SinceTests,
     deadline: Instant,
     finish: impl FnOnce(&mut State, Verdict<'_>) -> T,
 ) -> Result<T, Error> {
@@ -90,12 +91,21 @@ pub(crate) async fn check_conditions<T>(
     loop {
         let check = |state: &mut State, rows: Vec<Fetched>| {
             let mut verdict = Verdict::default();
-            for (index, Condition { row, test }) in conditions.iter().enumerate() {
+            for (index, condition @ Condition { row, test }) in conditions.iter().enumerate() {
                 let fetched = || &rows[keys.partition_point(|key| key < row)];
                 let large = of_large[index].as_ref();
                 let finding = match large.and_then(|(then, tide)| then.catch_up(row, *tide, state))
                 {
-                    _ if !needs_row(test) => find_in_tides(test, row, state),
+                    _ if !needs_row(test) => match since_tests.judge(index, condition, state) {
+                        Ok(holds) => {
+                            let read = Read::of(test, &Row::default());
+                            Finding { holds, read, is_row_missing: false }
+                        }
+                        Err(doubt) => {
+                            verdict.doubt = Some(doubt);
+                            break;
+                        }
+                    },
                     _ if fetched().is_whole() => {
                         match (slow_value(test, &fetched().row), &compared[index]) {
                             (None, _) => find(test, &fetched().row),
@@ -158,21 +168,7 @@ pub(crate) async fn check_conditions<T>(
 }
 
 fn needs_row(test: &Test) -> bool {
-    !matches!(test, Test::Unchanged { .. } | Test::NotDeleted { .. })
-}
-
-fn find_in_tides(test: &Test, row: &RowKey, state: &State) -> Finding {
-    let holds = match *test {
-        Test::Unchanged { since } => state.layers().is_unchanged_since(row, since),
-        Test::NotDeleted { since } => {
-            let deletes = state.layers().unseen_deletes(row, &Past::of_tides(since));
-            // The write would see a delete in the own log too, and it may have no guard.
-            let own = state.shown_layer(row).and_then(|layer| layer.tombstone());
-            own.is_none() && deletes.is_some_and(|deletes| deletes.is_empty())
-        }
-        _ => unreachable!("this test needs the row"),
-    };
-    Finding { holds, read: Read::of(test, &Row::default()), is_row_missing: false }
+    !test.is_of_changes() && !test.is_of_deletes()
 }
 
 /// What `test` finds in the whole `row`.
@@ -192,7 +188,10 @@ fn find(test: &Test, row: &Row) -> Finding {
             compare_number(row, field, bound).is_some_and(Ordering::is_le)
         }
         Test::Member { field, member, exists } => row.has_member(field, member) == *exists,
-        Test::Unchanged { .. } | Test::NotDeleted { .. } => unreachable!("this test needs no row"),
+        Test::Unchanged { .. }
+        | Test::NotDeleted { .. }
+        | Test::UnchangedSinceVersion(_)
+        | Test::NotDeletedSinceVersion(_) => unreachable!("this test needs no row"),
     };
     Finding { holds, read, is_row_missing: !row.exists() }
 }
@@ -242,11 +241,13 @@ async fn find_in_large(
         Some(element) => joined.clone().read_from(element).next().await?,
         None => None,
     };
-    let mut part = chunk.map(|chunk| chunk.row).unwrap_or_default();
+    // A bound must know of the row's last delete, even if the row has no further element.
+    let empty = Row::of_tombstone(joined.tombstone());
+    let mut part = chunk.map_or_else(|| empty.clone(), |chunk| chunk.row);
     if let Some(field) = absent_counter(&condition.test, &part).cloned() {
         let register = ElementKey { kind: FieldKind::Register, field, ..ElementKey::MIN };
         chunk = joined.read_from(register).next().await?;
-        part = chunk.map(|chunk| chunk.row).unwrap_or_default();
+        part = chunk.map_or(empty, |chunk| chunk.row);
     }
     Ok(Finding { is_row_missing, ..find_in_turn(shared, &condition.test, &part).await })
 }

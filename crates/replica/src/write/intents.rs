@@ -5,13 +5,13 @@
 //! Each such write is then either in a tide, where the delete sees it, or at a replica that knows of
 //! the intent, where it waits for the delete.
 //!
-//! An intent is the tombstone of a hidden row. It ends when the tidemark passes it, and the waiting
-//! delete holds the tidemark back. So it needs no timer, and leaves nothing behind after a crash.
+//! An intent is the tombstone of a hidden row. It ends when the `oldest_seen` of its log passes it, and
+//! the waiting delete holds that back. So it needs no timer, and leaves nothing behind after a crash.
 
 use std::time::Duration;
 
 use tidemark_crdt::{
-    Change, CommitMode, Delete, Op, Position, RowKey, Tested, TideNo, changed_rows,
+    Change, CommitMode, Delete, Op, Past, Position, RowKey, Tested, TideNo, changed_rows,
 };
 use tokio::time::Instant;
 
@@ -19,7 +19,7 @@ use super::WriteRequest;
 use crate::Error;
 use crate::rows::with_rows;
 use crate::shared::Shared;
-use crate::state::{HeldStamp, State, Times};
+use crate::state::{Arrival, HeldStamp, State, Times};
 
 /// A live replica has answered an intent by then. The gatherer is asked to seal the others.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
@@ -47,6 +47,24 @@ impl Intents {
             state.holds_tidemark_for(stamp) && self.rows.iter().all(is_unchanged)
         };
         self.rows.is_empty() || self.held.as_ref().is_some_and(are_open)
+    }
+
+    /// Whether to wait for a tide, until an intent from before the `arrival` has ended. The writes that wait
+    /// for that one then get their turn. This is only for fairness, so it does not last long.
+    pub fn gives_way(&self, state: &mut State, arrival: &Arrival) -> bool {
+        let (now, is_first) = (Instant::now(), self.held.is_none());
+        let may_wait = |held: &&HeldStamp| {
+            is_first && held.may_follow_checked_delete && now - arrival.at < ANSWER_TIMEOUT
+        };
+        let Some(held) = arrival.held.as_ref().filter(may_wait) else { return false };
+        let ended = Past::of_tides(state.header().tidemark.max(state.layers().known_after()));
+        let open = self.rows.iter().find_map(|row| {
+            let intents = state.layers().unseen_deletes(&row.intent(), &ended)?;
+            intents.into_iter().find(|it| it.tide <= held.header.tide && is_open(state, row, it))
+        });
+        // If a replica has not answered that intent, the time is needed to have it sealed.
+        let open = open.filter(|it| state.header().owners.values().all(|log| log.floor >= it.tide));
+        open.inspect(|it| state.request_home(it.position.log, now)).is_some()
     }
 
     /// Stamps new intents, and returns their segment. The replica must be known to take writes.
@@ -118,15 +136,12 @@ async fn wait_for_deletes(
         let earlier = tombstone.deletes().iter().filter(|it| it.tide <= arrived);
         intents.extend(earlier.map(|intent| (row, intent.clone())));
     }
-    let began = Instant::now();
     let are_decided = |state: &mut State| {
         let Some((_, open)) = intents.iter().find(|(row, it)| is_open(state, row, it)) else {
             return Some(());
         };
         // Its replica may have given the delete up, or have died.
         state.request_home(open.position.log, Instant::now());
-        // Any other dead replica keeps the intent open too.
-        awaits_floors(state, open.tide, began);
         None
     };
     shared.wait_until(deadline, are_decided).await.ok_or_else(|| shared.timeout_error())
@@ -135,5 +150,6 @@ async fn wait_for_deletes(
 /// Whether a later tide may still accept the delete of `row` that has this `intent`.
 fn is_open(state: &State, row: &RowKey, intent: &Delete) -> bool {
     let since = intent.past.seen.max(state.layers().known_after());
-    intent.tide > state.header().tidemark && !state.layers().has_changed(row, since)
+    let owner = state.header().owners.get(&intent.position.log);
+    owner.is_some_and(|it| it.oldest_seen < intent.tide) && !state.layers().has_changed(row, since)
 }

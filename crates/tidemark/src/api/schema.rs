@@ -112,10 +112,18 @@ pub enum Condition {
     AtMost { table: Name, key: Key, counter: FieldName, at_most: i128 },
     /// Whether a set has a member.
     Member { table: Name, key: Key, set: FieldName, member: Member, exists: bool },
-    /// No tide after this one has a write to the row. False if the replica no longer has them all.
-    Unchanged { table: Name, key: Key, unchanged_since: u64 },
-    /// No tide after this one deletes the row. False if the replica no longer has them all.
-    NotDeleted { table: Name, key: Key, not_deleted_since: u64 },
+    /// Nothing has been written to the row since a read, which is no older than `keep`.
+    Unchanged { table: Name, key: Key, unchanged_since: Since },
+    /// The row has not been deleted since a read.
+    NotDeleted { table: Name, key: Key, not_deleted_since: Since },
+}
+
+/// The `version` of a read. Its `tide` alone will do if the read was strong.
+#[derive(Serialize, ToSchema)]
+#[serde(untagged)]
+pub enum Since {
+    Version(Version),
+    Tide(u64),
 }
 
 #[derive(Serialize, ToSchema)]

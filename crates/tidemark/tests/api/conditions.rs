@@ -54,7 +54,9 @@ async fn a_test_of_the_tides_sees_a_row_that_came_back_with_equal_values() {
         ("erased", "unchanged_since", tide, false),
         ("written", "not_deleted_since", tide, true),
         ("erased", "not_deleted_since", tide, false),
-        // No replica has the first tide in memory.
+        // No read of this database had these tides.
+        ("same", "unchanged_since", &json!(1_000_000), false),
+        ("same", "not_deleted_since", &json!(1_000_000), false),
         ("absent", "unchanged_since", &json!(0), false),
         ("absent", "not_deleted_since", &json!(0), false),
     ] {
@@ -62,6 +64,30 @@ async fn a_test_of_the_tides_sees_a_row_that_came_back_with_equal_values() {
         let answer = write_if(&client, &conditions, &[set("target", 1)]).await;
         assert_eq!(answer.status, if holds { 200 } else { 409 }, "{key}: {test} {since}");
     }
+}
+
+#[tokio::test]
+async fn the_version_of_a_read_covers_the_writes_that_it_showed_early_and_no_other() {
+    let (_cluster, client) = start(1, &[]).await;
+    let mut shown_early = 0;
+    for round in 0..8 {
+        let (key, is_changed) = (round.to_string(), round % 2 == 1);
+        let incr = json!({"op": "incr", "table": "t", "key": key, "field": "count", "by": 1});
+        client.write(&[json!({"op": "delete", "table": "t", "key": key})]).await.ok();
+        client.write(&[set(&key, 1), incr.clone()]).await.ok();
+        let form = if round < 4 { "short" } else { "full" };
+        let read = client.get(&format!("/v1/tables/t/rows/{key}?vector={form}")).await.ok();
+        let version = &read["version"];
+        shown_early += usize::from(version["plus"].as_object().is_some_and(|it| !it.is_empty()));
+        if is_changed {
+            client.write(&[incr]).await.ok();
+        }
+        let not_deleted = on(&key, json!({"not_deleted_since": version}));
+        let conditions = [not_deleted, on(&key, json!({"unchanged_since": version}))];
+        let answer = write_if(&client, &conditions, &[set(&key, 2)]).await;
+        assert_eq!(answer.status, if is_changed { 409 } else { 200 }, "{key}: {version}");
+    }
+    assert!(shown_early > 0, "every read came after the tide of its write");
 }
 
 #[tokio::test]

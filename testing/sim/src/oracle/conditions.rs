@@ -213,6 +213,9 @@ impl Oracle {
             Test::Member { field, member, exists } => {
                 row.sets.get(field).is_some_and(|set| set.contains(member)) == *exists
             }
+            Test::UnchangedSinceVersion(_) | Test::NotDeletedSinceVersion(_) => {
+                unreachable!("the workloads name only tides")
+            }
             Test::Unchanged { since } => !has_any_after(*since, |_| true),
             Test::NotDeleted { since } => !has_any_after(*since, Event::is_delete),
         }

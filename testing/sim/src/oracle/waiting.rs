@@ -54,6 +54,7 @@ impl Oracle {
         if !sent.conditions.is_empty() {
             return Ok(());
         }
+        self.check_delayed(id, write, past)?;
         // The reaper's deletes have no client, so nobody knows when they were sent.
         let is_later = |other: WriteId, by| {
             let other = &self.sent[other];
@@ -73,6 +74,23 @@ impl Oracle {
         Ok(())
     }
 
+    /// With right clocks, write `id` has seen no delete of one of its rows that was sent after it, and two
+    /// seconds after the time in its key. No token covers such a delete.
+    fn check_delayed(&self, id: WriteId, write: &Write, past: &WriteSet) -> Result<(), Violation> {
+        let sent = &self.sent[id];
+        let born = sent.attempts.as_ref().and_then(|it| it.key.born());
+        let Some(born) = born.filter(|_| self.clocks.were_always_right()) else { return Ok(()) };
+        for op in &write.ops {
+            let later = self.events_of(&op.row, past).find(|it| {
+                let is_after_key = it.write.timestamp >= (born + 2) * 1000;
+                it.is_delete() && is_after_key && self.sent[it.id].asked.at > sent.asked.at
+            });
+            let later = later.map(|it| it.id);
+            ensure!(later.is_none(), Stamp, "write {id} was delayed past the delete {later:?}");
+        }
+        Ok(())
+    }
+
     /// Write `id` may get `row_deleted` only after a pull, and for a delete of `row` that its session
     /// has not seen. With right clocks, that delete was not saved before the write was sent. Without
     /// a pull, the delete's timestamp must be two seconds after the time in the write's key.
@@ -85,7 +103,7 @@ impl Oracle {
                     && matches!(self.sent[other].told, Some(Told::Saved(at)) if was_saved(at))
         };
         let born = sent.attempts.as_ref().and_then(|it| it.key.born());
-        let born = born.filter(|_| !sent.if_exists && sent.conditions.is_empty());
+        let born = born.filter(|_| sent.conditions.is_empty());
         let has_cause = self.events.get(row).into_iter().flatten().any(|it| {
             let is_after_key = born.is_some_and(|born| it.write.timestamp >= (born + 2) * 1000);
             let came_during_pull = sent.may_pull() && !is_earlier(it.id);

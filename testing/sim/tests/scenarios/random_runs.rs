@@ -153,6 +153,12 @@ fn keyed_writes_take_effect_once_in_every_other_kind_of_random_run() {
 }
 
 #[test]
+fn delayed_writes_undo_no_delete_in_random_runs() {
+    let total = tally_of(Kind::Delayed, 40);
+    assert!(total.accepted_proposals > 300 && total.expired_rows > 10, "{total:?}");
+}
+
+#[test]
 fn conditional_writes_are_linearizable_in_random_runs() {
     let total = tally_of(Kind::Conditions, 61);
     let Tally { true_conditions, false_conditions, .. } = total;

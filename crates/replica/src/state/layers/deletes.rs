@@ -8,12 +8,22 @@ use super::Layers;
 impl Layers {
     /// Whether the tides after `since` are known to have no write to the row `key`.
     pub fn is_unchanged_since(&self, key: &RowKey, since: TideNo) -> bool {
-        let hash = KeyHash::of(key.as_bytes());
-        self.tides_after(since).is_some_and(|tides| {
-            tides.filter(|(_, tide)| tide.may_contain(key, hash)).all(|(_, tide)| {
-                matches!(tide.resident_row(key, &ElementRange::EMPTY), Some(Ok(None)))
-            })
-        })
+        matches!(self.changes_since(key, since), (false, unknown_upto) if unknown_upto <= since)
+    }
+
+    /// Whether a tide in memory after `since` has a write to the row `key`. If not, the number is the
+    /// last tide of which that is unknown.
+    pub fn changes_since(&self, key: &RowKey, since: TideNo) -> (bool, TideNo) {
+        let (hash, mut unknown_upto) = (KeyHash::of(key.as_bytes()), self.known_after());
+        let tides = self.tides_after(since.max(unknown_upto)).into_iter().flatten();
+        for (number, tide) in tides.filter(|(_, tide)| tide.may_contain(key, hash)) {
+            match tide.resident_row(key, &ElementRange::EMPTY) {
+                Some(Ok(Some(_))) => return (true, unknown_upto),
+                Some(Ok(None)) => {}
+                Some(Err(_)) | None => unknown_upto = number,
+            }
+        }
+        (false, unknown_upto)
     }
 
     /// The deletes of the row `key` that a write with `past` has not seen, if the tides that can

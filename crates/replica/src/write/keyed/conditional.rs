@@ -74,6 +74,15 @@ impl Guards {
         self.conflicts(ops, row).any(|touch| delta.has(touch))
     }
 
+    /// Whether a tide since the latest proposal was judged has a write that conflicts with it. If a row's
+    /// deltas are too large to tell, any write to that row counts.
+    pub fn has_conflict(&self, state: &State, ops: &[Op]) -> bool {
+        self.rows.iter().any(|row| match state.layers().deltas_after(row, self.checked) {
+            Some(deltas) => deltas.iter().any(|delta| self.conflicts_with(ops, row, delta)),
+            None => state.layers().has_changed(row, self.checked),
+        })
+    }
+
     /// Whether the own log has saved a write that no tide has yet, and for which a proposal would be
     /// dropped. A write to the `missing` row is awaited too, which is quicker than a drain.
     pub fn await_own_write(&self, state: &State, ops: &[Op], missing: Option<&RowKey>) -> bool {

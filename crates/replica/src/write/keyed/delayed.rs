@@ -1,73 +1,142 @@
-//! A write that was delayed on its way, and would bring back a row that was deleted meanwhile (rule
-//! W10 in `docs/protocol.md`).
+//! A write that was delayed on its way, while one of its rows was deleted (rule W10 in
+//! `docs/protocol.md`). It would bring that row back, or change or erase a new one.
 //!
 //! A dated key tells when its write was first sent. That is only a client's word, so it can have the
 //! write refused, and never changes what a saved write does.
+//!
+//! The check is made in the step that stamps the write, so no wait or pull can go round it.
 
 use std::collections::BTreeMap;
+use std::ops::ControlFlow;
 
+use tidemark_bucket::format::RecentDeletes;
 use tidemark_bucket::sst::KeyHash;
-use tidemark_crdt::{Delete, Past, RowKey, changed_rows};
+use tidemark_crdt::{Change, Past, Position, RowKey, Span, TideNo, Timestamp, changed_rows};
 
 use super::KeyedAttempt;
+use super::step::Step;
 use crate::Error;
-use crate::rows::check_existence;
+use crate::rows::{TideSummary, Wanted, check_existence, search_old_tides};
+use crate::state::{State, Times};
 use crate::write::WriteRequest;
 
-impl KeyedAttempt<'_> {
-    /// Looks for a delete of one of the rows that this attempt has seen, although it came clearly
-    /// after the write's first sending, and no token covers it. Sets `deleted` or `may_be_deleted`.
-    pub(super) fn look_for_deletes_on_the_way<F>(&mut self, request: &WriteRequest<'_, F>) {
-        let Some((sent_by_ms, arrival)) = self.key.sent_by_ms().zip(request.arrival.held.as_ref())
-        else {
-            return;
-        };
-        let date_ms = arrival.header.clocks.store.time_s.saturating_mul(1000);
-        let is_late = arrival.stamp.moment.times.store_ms.max(date_ms) >= sent_by_ms;
-        // A conditional write is judged on the rows as they are.
-        if !is_late || request.is_conditional() {
-            return;
-        }
-        let mut known = Past::of_tides(0);
-        for session in request.options.sessions() {
-            known.seen = known.seen.max(session.tide().tide);
-            known = session.own_segment().into_iter().fold(known, Past::with);
-        }
-        let mut rows = changed_rows(&self.ops);
-        for required in request.precondition.required_rows(&self.ops) {
-            rows.remove(required);
-        }
-        let by_hash = BTreeMap::from_iter(rows.iter().map(|&it| (KeyHash::of(it.as_bytes()), it)));
+/// The deletes of an attempt's rows that came clearly after its write's first sending, and that no
+/// token covers.
+pub(super) struct LaterDeletes {
+    sent_by_ms: Timestamp,
+    /// What the tokens cover, and the tides that have been searched or are too old to matter.
+    known: Past,
+    rows: BTreeMap<KeyHash, RowKey>,
+    /// Each as its row, its tide and its segment.
+    found: Vec<(RowKey, TideNo, Position)>,
+}
 
-        let state = self.shared.lock();
-        known.seen = known.seen.max(state.tide_dates().tide_before(sent_by_ms));
-        // A delete that came after the arrival overrules the write. A checked one would have let it count.
-        let has_seen = |tide, position| arrival.stamp.past.sees(tide, position);
-        let would_be_undone = |it: &Delete| {
-            it.timestamp >= sent_by_ms && has_seen(it.tide, it.position) && !it.is_checked()
+impl LaterDeletes {
+    fn add(&mut self, deletes: &RecentDeletes, known: &Past) {
+        let of_rows = |(row, tide, at)| Some((self.rows.get(&row)?.clone(), tide, at));
+        self.found.extend(deletes.since(self.sent_by_ms, known).filter_map(of_rows));
+    }
+}
+
+/// Tides whose deletes the replica's list lacks.
+pub(super) struct Unlisted {
+    upto: TideNo,
+    /// What was known before the list was searched.
+    known: Past,
+}
+
+impl KeyedAttempt<'_> {
+    /// Sets `deleted` if the write must be refused for a delete, were it stamped now. Returns the step
+    /// that is needed before that can be told.
+    pub(super) fn check_for_later_deletes<F>(
+        &mut self,
+        state: &State,
+        request: &WriteRequest<'_, F>,
+        now: Times,
+    ) -> Result<Option<Step>, Error> {
+        let date_ms = state.header().clocks.store.time_s.saturating_mul(1000);
+        let is_late = |&sent_by_ms: &Timestamp| now.store_ms.max(date_ms) >= sent_by_ms;
+        // A conditional write is judged on the rows as they are.
+        let sent_by_ms =
+            self.key.sent_by_ms().filter(is_late).filter(|_| !request.is_conditional());
+        let Some(sent_by_ms) = sent_by_ms.filter(|_| self.deleted.is_none()) else {
+            return Ok(None);
         };
+        let stamp = request.stamp_of_unconditional(state)?;
+        let later = self.later_deletes.get_or_insert_with(|| {
+            let mut known = Past::of_tides(state.tide_dates().tide_before(sent_by_ms));
+            for session in request.options.sessions() {
+                known.seen = known.seen.max(session.tide().tide);
+                known = session.own_segment().into_iter().fold(known, Past::with);
+            }
+            let rows = request.precondition.named_rows(&self.ops);
+            let rows = rows.map(|row| (KeyHash::of(row.as_bytes()), row.clone())).collect();
+            LaterDeletes { sent_by_ms, known, rows, found: Vec::new() }
+        });
+        let (known, list) = (later.known.clone(), state.recent_deletes());
+        later.add(list, &known);
+        later.known.seen = known.seen.max(state.header().tide);
+
+        // A delete that the write has not seen is concurrent with its changes, and the join decides. But
+        // nothing overrules the write's own deletes, which would erase a new row.
+        let changed = changed_rows(&self.ops);
+        let counts = |row: &RowKey, tide, at| stamp.past.sees(tide, at) || !changed.contains(row);
+        let in_tides = later.found.iter().find(|(row, tide, at)| counts(row, *tide, *at));
         let is_deleted_in_own_log = |row: &&RowKey| {
             let own = state.shown_layer(row).and_then(|layer| layer.tombstone());
-            own.is_some_and(|it| it.unseen_by(&known).any(would_be_undone))
+            let mut deletes = own.iter().flat_map(|it| it.unseen_by(&known));
+            deletes.any(|it| it.timestamp >= sent_by_ms && counts(row, it.tide, it.position))
         };
-        let in_tides = state
-            .recent_deletes()
-            .since(sent_by_ms, &known)
-            .find_map(|(row, tide, at)| by_hash.get(&row).copied().filter(|_| has_seen(tide, at)));
-        self.deleted = in_tides.or(rows.iter().copied().find(is_deleted_in_own_log)).cloned();
-        if !state.recent_deletes().is_complete_since(sent_by_ms, &known) {
-            self.may_be_deleted = rows.into_iter().cloned().collect();
+        let deleted = in_tides.map(|(row, ..)| row);
+        self.deleted = deleted.or_else(|| later.rows.values().find(is_deleted_in_own_log)).cloned();
+        if self.deleted.is_some() {
+            return Ok(None);
         }
+        if let Some(upto) = list.incomplete_up_to(sent_by_ms, &known) {
+            return Ok(Some(Step::SearchOldTides(Unlisted { upto, known })));
+        }
+        let arrived_late = stamp.moment.times.store_ms >= sent_by_ms;
+        let deletes = self.ops.iter().any(|op| op.change == Change::Delete);
+        let is_current = self.has_drained || self.has_caught_up;
+        Ok((arrived_late && deletes && !is_current).then_some(Step::CatchUp))
     }
 
-    /// Fails unless all the rows in `may_be_deleted` exist, so that the write brings none back.
-    /// Another replica may know more, so the failure is not recorded.
-    pub(super) async fn check_none_comes_back<F>(
+    /// Looks for the deletes that the replica's list lacks.
+    pub(super) async fn search_for_later_deletes<F>(
         &mut self,
         request: &WriteRequest<'_, F>,
+        Unlisted { upto, known }: Unlisted,
     ) -> Result<(), Error> {
-        let rows = std::mem::take(&mut self.may_be_deleted);
-        let missing = check_existence(self.shared, &rows, request.stamp_by, |_, it| it.cloned());
-        missing.await?.map_or(Ok(()), |row| Err(Error::MayBeDeleted(row)))
+        let later = self.later_deletes.as_mut().expect("the list has been searched");
+        let found_before = later.found.len();
+        let visit = |tide: &TideSummary| {
+            later.add(&tide.deletes, &known);
+            let is_earlier = tide.latest_write_ms.is_some_and(|ms| ms < later.sent_by_ms);
+            if is_earlier { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        };
+        let span = Span { after: known.seen, upto };
+        let is_complete =
+            search_old_tides(self.shared, span, Wanted::Deletes, request.stamp_by, visit).await?;
+        if is_complete || later.found.len() > found_before {
+            return Ok(());
+        }
+        self.check_is_harmless(request).await
+    }
+
+    /// For a write that is older than the tides which are kept. Fails unless it brings no row back, and
+    /// erases none. Another replica may know more, so the failure is not recorded.
+    async fn check_is_harmless<F>(&self, request: &WriteRequest<'_, F>) -> Result<(), Error> {
+        let (shared, deadline) = (self.shared, request.stamp_by);
+        let changed = Vec::from_iter(changed_rows(&self.ops).into_iter().cloned());
+        if let Some(row) = check_existence(shared, &changed, deadline, |_, it| it.cloned()).await? {
+            return Err(Error::MayBeDeleted(row));
+        }
+        for op in self.ops.iter().filter(|op| op.change == Change::Delete) {
+            let row = std::slice::from_ref(&op.row);
+            if check_existence(shared, row, deadline, |_, missing| missing.is_none()).await? {
+                return Err(Error::MayBeDeleted(op.row.clone()));
+            }
+        }
+        Ok(())
     }
 }
