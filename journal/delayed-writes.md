@@ -1,5 +1,7 @@
 # Writes that are delayed past a delete
 
+[A later entry](one-check-of-a-write.md) widens this rule, and searches the tides where the list of deletes ends.
+
 **The problem.** A write counts as new when it arrives. If the network holds it, or a client sends it again, it has seen the deletes that came meanwhile, and starts a new row.
 
 **The rule** (W10). A dated key has the second of the write's first sending. The write is refused with `row_deleted` if it has seen a delete of one of its rows from 2 s after that second, unless its token covers the delete.

@@ -55,6 +55,15 @@ def test_a_write_can_depend_on_the_version_of_a_read(
         db.write([LOAD.set("status", "open")], only_if=[LOAD.not_deleted_since(tide)])
 
 
+def test_the_version_of_a_read_covers_a_write_that_is_in_no_tide_yet(
+    cluster: Cluster, connect: type[Client]
+) -> None:
+    db = connect(cluster.start(1))
+    for row in (LOAD, OTHER):
+        db.write([row.set("status", "open"), row.incr("scans")])
+        db.write([row.delete()], only_if=[row.unchanged_since(db.get(row).version)])
+
+
 def test_only_a_conditional_write_removes_a_counter(
     cluster: Cluster, connect: type[Client]
 ) -> None:

@@ -58,6 +58,18 @@ def replica(
         server.shutdown()
 
 
+def test_every_attempt_has_the_date_of_its_call(connect: type[Client]) -> None:
+    """With a later date, the write could undo a delete that came during the call."""
+    keys: list[str] = []
+    end = time.monotonic() + 5
+    with replica(lambda: "not_ready" if time.monotonic() < end else None, keys) as url:
+        connect(url, retry_for=30).write(SCAN["ops"])
+    dates = [int(key.removeprefix("tidemark:").split(".")[0]) for key in keys]
+    assert len(set(keys)) > 1
+    assert max(dates) == dates[0]
+    assert "@" not in keys[-1], "a home would no longer take this key at once"
+
+
 def test_an_outage_does_not_multiply_the_requests(connect: type[Client]) -> None:
     keys: list[str] = []
     with replica(lambda: "bucket_unreachable", keys) as url:

@@ -26,6 +26,7 @@ So the join is associative only if [pasts](../pasts.md) are transitive. A real t
 It lowered the `seen` of writes from a lost history, and kept their `plus`. So V could still have seen X through a token, while W no longer had. Such a write now keeps only its own log in `plus`,
 and so loses the same causal order as in format 3. The test is `writes_from_a_lost_history_give_one_value_in_any_order_of_joins`.
 
-## What remains
+## A token that cannot be confirmed
 
-A real token cannot be confirmed if it is of format 3, or if the replica sees its log both admitted and retired while the write waits. That write has then seen the deletes that came meanwhile.
+At first such a write had seen all tides up to its stamp, and so the deletes that came meanwhile. It is now refused with `behind_session` (W2c), and a replica remembers the owners of retired logs for as long as a write can wait.
+The test is `a_write_is_refused_if_no_applied_header_had_the_log_of_its_token`.

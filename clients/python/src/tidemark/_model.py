@@ -184,7 +184,7 @@ class Version:
 
 
 class TideOfRead(int):
-    """The tide of a read that also showed newer writes of its replica, which conditions allow for."""
+    """The tide of a read that also showed newer writes of its replica. Conditions send both."""
 
     plus: dict[str, int]
 
