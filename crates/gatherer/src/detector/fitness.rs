@@ -5,6 +5,9 @@
 //! that it cannot read, and it leaves the next slot free for a second. A standby that can read those
 //! logs, and store tides promptly, seals that slot. If there is none, the term goes on.
 //!
+//! A successor would also have the same backlog, so a gatherer that is gaining on its own makes no offer.
+//! And while most logs are read well, the others count only if they are seconds behind.
+//!
 //! A gatherer whose tides keep being stored late does the same, and so does one that alone gets many 503s.
 
 use std::time::Duration;
@@ -220,6 +223,8 @@ impl Fitness {
         if is_outage || self.is_overdue(seen) || seen.is_link_full || seen.is_fleet_throttled {
             self.excused_until = self.now;
         }
+        let gains = seen.logs.iter().filter_map(|(_, trouble)| trouble.as_ref()?.gained_at);
+        self.excused_until = gains.fold(self.excused_until, Instant::max);
         let may_hand_over = seen.has_caught_up
             || self.now - self.began > seen.false_takeovers.allow(HANDOVER_TIMEOUT);
         let is_refused = self.is_refused(seen.oldest_put);
@@ -383,7 +388,11 @@ impl Fitness {
         let is_unfit = is_blind
             || is_throttled_alone
             || self.late.is_some_and(|(first, latest)| latest - first >= OFFER_AFTER);
-        let unread = seen.logs.iter().filter(|(_, trouble)| is_unfit || self.is_serious(*trouble));
+        let troubled = seen.logs.iter().filter(|(_, trouble)| trouble.is_some()).count();
+        let is_widespread = 2 * troubled >= seen.logs.len();
+        let unread = seen.logs.iter().filter(|&&(_, trouble)| {
+            is_unfit || self.is_serious(trouble) && (is_widespread || self.is_far_behind(trouble))
+        });
         let logs: Vec<_> = unread.map(|&(log, _)| log).take(MAX_OFFERED_LOGS).collect();
         let has_trouble = is_unfit || !logs.is_empty() || self.is_serious(seen.trouble_with_joins);
         let may_offer = self.offered.is_none_or(|(first, latest)| {
@@ -402,6 +411,11 @@ impl Fitness {
             && (age(trouble.first_seen) >= RECOVERY_TIME || self.has_offered())
             && trouble.last_seen > self.excused_until
             && self.now - trouble.last_seen < TROUBLE_TTL
+    }
+
+    /// Whether `trouble` delays a log's writes by more than a takeover would delay those of all logs.
+    fn is_far_behind(&self, trouble: Option<Trouble>) -> bool {
+        trouble.and_then(|it| it.entry_due_at).is_none_or(|at| self.now - at >= OFFER_AFTER)
     }
 
     /// Whether an offer explains a takeover. After a stall, the stall does.

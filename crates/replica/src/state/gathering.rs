@@ -4,25 +4,48 @@
 use std::time::Duration;
 
 use tidemark_bucket::Nonce;
-use tidemark_bucket::format::{Announcements, TideHeader};
+use tidemark_bucket::format::{Announcements, SendTiming, TideHeader};
 use tidemark_bucket::timing::{HEARTBEAT_TIDE_INTERVAL, MAX_FRESH_AGE};
 use tidemark_crdt::TideNo;
 use tidemark_log::SendClock;
 use tokio::time::Instant;
+
+/// A healthy gatherer stores a tide within this time.
+const USUAL_UPLOAD_TIME: Duration = Duration::from_millis(500);
 
 pub(super) struct Gathering {
     /// When the last tide would have come without an unusual delay. A tide counts only if its gatherer
     /// has read every log since it took over.
     last_at: Instant,
     send_clock: SendClock,
-    /// The term and the send time of that tide.
-    last_sent: Option<(Nonce, Duration)>,
-    /// A tide of that term that no later one has acknowledged yet.
+    /// The last tide, whether or not it counts.
+    last_sent: Option<Sending>,
+    /// A tide of the same term that no later one has acknowledged yet.
     unacknowledged: Option<Arrival>,
     /// How far the gatherer was behind some log when it cut the last tide.
     unread: Duration,
     /// When the first large tide came of a term that is still catching up.
     catching_up_since: Option<Instant>,
+}
+
+/// When a tide was sent.
+#[derive(Clone, Copy)]
+struct Sending {
+    term: Nonce,
+    /// By the gatherer's timer.
+    sent: Duration,
+    /// By this one.
+    date: Date,
+}
+
+#[derive(Clone, Copy)]
+enum Date {
+    /// The term has just begun, and its uploads may take any time.
+    Unknown,
+    /// The replica has just begun, and goes by the arrival of its first tide.
+    Assumed(Instant),
+    /// An acknowledged tide has related the two timers.
+    Known(Instant),
 }
 
 /// Relates the gatherer's timer to this one.
@@ -47,9 +70,9 @@ impl Gathering {
 
     /// Notes a tide that is applied `now`, when the last pull is `pull_age` old.
     ///
-    /// It counts from its sending, since it may be part of a backlog. Its arrival counts only once its
-    /// gatherer has acknowledged it, since a dead gatherer's last tides can come seconds late, when
-    /// the successor stores them from their copies.
+    /// It counts from its sending, since it may be part of a backlog, or its upload may have been slow.
+    /// Its own arrival proves nothing about that. But a tide that acknowledges an earlier one was sent
+    /// after that one was stored.
     pub fn on_tide(
         &mut self,
         header: &TideHeader,
@@ -57,30 +80,48 @@ impl Gathering {
         pull_age: Duration,
         now: Instant,
     ) {
-        if is_catching_up(header) {
-            return;
-        }
-        self.unread = Duration::from_millis(announcements.unread_ms.into());
         let absence = if pull_age > MAX_FRESH_AGE { pull_age } else { Duration::ZERO };
-        let at = now.checked_sub(absence).unwrap_or(self.last_at);
-        let before = self.last_sent.filter(|it| it.0 == header.term).map(|it| it.1);
-        let sent_ms = self.send_clock.sent_ms(header, announcements.send_timing.at_ms);
-        let sent = Duration::from_millis(sent_ms);
-        let carry = |at: Instant, sent_then: Duration| at + (sent - sent_then).min(now - at);
-        self.last_at = if let Some(before) = before {
-            let known = self.unacknowledged.take_if(|it| it.tide <= header.acknowledged);
-            known.map_or(self.last_at, |it| carry(it.at, it.sent)).max(carry(self.last_at, before))
-        } else {
-            self.unacknowledged = None;
-            self.last_at.max(at)
+        let mut at = now.checked_sub(absence).unwrap_or(self.last_at);
+        let timing = announcements.send_timing;
+        let sent = Duration::from_millis(self.send_clock.sent_ms(header, timing.at_ms));
+        let later = |at: Instant, by: Duration| at + by.min(now - at);
+        let date = match self.last_sent {
+            Some(before) if before.term == header.term => {
+                let since = sent - before.sent;
+                let proof = self.unacknowledged.take_if(|it| it.tide <= header.acknowledged);
+                let proved = proof.map(|it| later(it.at, (sent - it.sent).min(usual_wait(timing))));
+                match (before.date, proved) {
+                    (Date::Known(at), _) => Date::Known(later(at, since).max(proved.unwrap_or(at))),
+                    (_, Some(proved)) => Date::Known(proved),
+                    (Date::Assumed(at), None) => Date::Assumed(later(at, since)),
+                    (Date::Unknown, None) => Date::Unknown,
+                }
+            }
+            None if !is_catching_up(header) => {
+                at = at.max(self.last_at);
+                Date::Assumed(at)
+            }
+            _ => {
+                (self.unacknowledged, at) = (None, at.max(self.last_at));
+                Date::Unknown
+            }
         };
-        self.last_sent = Some((header.term, sent));
+        self.last_sent = Some(Sending { term: header.term, sent, date });
         self.unacknowledged.get_or_insert(Arrival { tide: header.tide, sent, at });
+        if let (Date::Assumed(at) | Date::Known(at), false) = (date, is_catching_up(header)) {
+            self.last_at = at;
+            self.unread = Duration::from_millis(announcements.unread_ms.into());
+        }
     }
 
     /// Makes the last tide older by `missed`, which the timer has not counted.
     pub fn move_back(&mut self, missed: Duration) {
-        self.last_at = self.last_at.checked_sub(missed).unwrap_or(self.last_at);
+        let move_back = |at: &mut Instant| *at = at.checked_sub(missed).unwrap_or(*at);
+        move_back(&mut self.last_at);
+        if let Some(Sending { date: Date::Assumed(at) | Date::Known(at), .. }) = &mut self.last_sent
+        {
+            move_back(at);
+        }
         self.unacknowledged = None;
     }
 
@@ -109,6 +150,13 @@ impl Gathering {
     }
 }
 
+/// The longest time from the sending of a tide to that of the one with this `timing` that
+/// acknowledges it. More than that was spent on a slow upload.
+fn usual_wait(timing: SendTiming) -> Duration {
+    let gap = Duration::from_millis(timing.gap_ms.into());
+    if timing.steady { gap + USUAL_UPLOAD_TIME } else { HEARTBEAT_TIDE_INTERVAL }
+}
+
 /// Whether the gatherer has yet to read every log since it took over.
 fn is_catching_up(header: &TideHeader) -> bool {
     header.lineage.last().is_some_and(|ended| header.caught_up <= ended.tide)
@@ -116,8 +164,6 @@ fn is_catching_up(header: &TideHeader) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use tidemark_bucket::format::SendTiming;
-
     use super::*;
 
     fn sent(at_ms: u64) -> Announcements {
@@ -134,12 +180,30 @@ mod tests {
         gathering.on_tide(&new, &sent(0), Duration::ZERO, later);
         assert_eq!(gathering.overdue(later), Duration::from_millis(2900));
         gathering.on_tide(
-            &TideHeader { caught_up: new.tide, ..new },
+            &TideHeader { caught_up: new.tide, acknowledged: new.tide, ..new },
             &sent(500),
             Duration::ZERO,
             later,
         );
         assert_eq!(gathering.overdue(later), Duration::ZERO);
+    }
+
+    #[test]
+    fn the_time_of_slow_uploads_counts_from_the_first_tide_of_a_term() {
+        let (start, old) = (Instant::now(), TideHeader { tide: 9, ..TideHeader::first(Nonce(1)) });
+        let mut gathering = Gathering::new(start);
+        gathering.on_tide(&old, &sent(0), Duration::ZERO, start);
+        let first = old.succeeded_by(Nonce(2), old.gatherer.clone());
+        // A tide is sent each second, and takes four.
+        for second in 0..20 {
+            let tide = first.tide + second;
+            let acknowledged = tide.saturating_sub(4).max(old.tide);
+            let mut header = TideHeader { tide, acknowledged, caught_up: tide, ..first.clone() };
+            header.clocks.store.time_s = second;
+            let now = start + Duration::from_secs(second + 4);
+            gathering.on_tide(&header, &sent(1000 * second), Duration::ZERO, now);
+            assert!(gathering.age(now) >= Duration::from_secs(3), "in second {second}");
+        }
     }
 
     #[test]

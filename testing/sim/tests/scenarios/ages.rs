@@ -10,7 +10,7 @@ use tidemark_sim::{
 };
 use tokio::time::{Instant, sleep};
 
-use crate::{all_ready, millis, regions, run_scenario, secs};
+use crate::{all_ready, gatherer, millis, regions, run_scenario, secs, set};
 
 #[test]
 fn a_throttled_replica_does_not_call_answers_fresh_after_the_last_tide_is_lost() {
@@ -268,6 +268,41 @@ fn no_answer_is_fresh_for_long_without_a_write_whose_log_cannot_be_read() {
             world.nodes().for_each(Node::reconnect);
             sleep(secs(10)).await;
             assert!(!world.client().read(us_east, Vec::new(), Pull::Recent).await.unwrap().stale);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_fresh_answer_lacks_no_old_write_while_the_uploads_of_tides_are_slow() {
+    let delay = millis(2_800);
+    for replaces_gatherer in [false, true] {
+        run_scenario(Plan::default(), async |world| {
+            let [us_east, london, _] = regions(world);
+            all_ready(world).await?;
+            let _clients = Workload::default().start(world);
+            sleep(secs(2)).await;
+            let puts = PartialFault::denying(RequestKind::Put, "tides/");
+            world
+                .bucket(Region::UsEast)
+                .link()
+                .impair(PartialFault { effect: Effect::Late(delay), ..puts });
+            if replaces_gatherer {
+                gatherer(world).kill();
+            }
+            let mut saved = Vec::new();
+            for turn in 0..200 {
+                sleep(millis(100)).await;
+                let write = world.client().write(london, set("S1", &turn.to_string())).await;
+                saved.extend(write.ok().map(|it| (it.position, Instant::now())));
+                let Ok(read) = world.client().read(us_east, Vec::new(), Pull::None).await else {
+                    continue;
+                };
+                let lacking = saved.iter().find(|(at, _)| !read.version.vector().includes(*at));
+                let behind = lacking.map_or(secs(0), |(_, at)| at.elapsed());
+                assert!(behind <= read.age + secs(1), "{behind:?} behind, says {:?}", read.age);
+            }
+            assert!(saved.len() > 10);
             Ok(())
         });
     }

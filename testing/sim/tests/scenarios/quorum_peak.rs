@@ -19,7 +19,7 @@ use crate::{check_each, expect, key, millis, secs, set};
 const BYTES_PER_SECOND: usize = 1_200_000;
 const WRITES_PER_REPLICA: usize = 12;
 
-fn write_steadily(world: &World, replica: &Node) -> Task<()> {
+pub fn write_steadily(world: &World, replica: &Node) -> Task<()> {
     let (shared, replica) = (world.clone(), replica.clone());
     let words = BYTES_PER_SECOND / WRITES_PER_REPLICA / world.replicas.len() / 8;
     world.spawn(async move {

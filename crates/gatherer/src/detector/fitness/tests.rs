@@ -23,6 +23,11 @@ fn healthy(now: Instant) -> Measurements {
     }
 }
 
+/// The trouble of a reader that has read nothing since it `began`.
+fn stuck(began: Instant, now: Instant) -> Trouble {
+    Trouble { since: began, first_seen: began, last_seen: now, entry_due_at: None, gained_at: None }
+}
+
 /// The first verdict that is neither to go on nor to wait, and after how many milliseconds it comes.
 fn first_action(measure: impl Fn(Instant, Instant) -> Measurements) -> Option<(u32, Verdict)> {
     let began = Instant::now();
@@ -37,18 +42,43 @@ fn first_action(measure: impl Fn(Instant, Instant) -> Measurements) -> Option<(u
 
 #[test]
 fn a_gatherer_offers_only_the_log_that_it_cannot_read_and_only_if_the_fleet_is_not_throttled() {
-    let unread = |began, now, is_fleet_throttled| {
-        let trouble = Trouble { since: began, first_seen: began, last_seen: now };
-        Measurements {
-            logs: vec![(1, None), (2, Some(trouble))],
-            is_fleet_throttled,
-            ..healthy(now)
-        }
+    let unread = |began, now, is_fleet_throttled| Measurements {
+        logs: vec![(1, None), (2, Some(stuck(began, now)))],
+        is_fleet_throttled,
+        ..healthy(now)
     };
     assert!(first_action(|_, now| healthy(now)).is_none());
     assert!(first_action(|began, now| unread(began, now, true)).is_none());
     let action = first_action(|began, now| unread(began, now, false));
     assert!(matches!(action, Some((2500, Verdict::Offer(logs))) if logs == [2]));
+}
+
+#[test]
+fn a_few_slow_logs_cause_an_offer_only_if_they_are_far_behind() {
+    let with_slow_logs = |count, behind_ms| {
+        first_action(|began, now| {
+            let entry_due_at = Some(now - Duration::from_millis(behind_ms));
+            let slow = Trouble { entry_due_at, ..stuck(began, now) };
+            let logs = (0..300).map(|log| (log, (log < count).then_some(slow))).collect();
+            Measurements { logs, ..healthy(now) }
+        })
+    };
+    assert!(with_slow_logs(2, 1_500).is_none());
+    assert!(matches!(with_slow_logs(2, 3_000), Some((2500, Verdict::Offer(it))) if it == [0, 1]));
+    assert!(matches!(with_slow_logs(200, 1_500), Some((2500, Verdict::Offer(_)))));
+}
+
+#[test]
+fn no_offer_is_made_while_the_backlog_shrinks() {
+    let action = first_action(|began, now| {
+        let gained_at = Some(now.min(began + 60 * TICK));
+        let gaining = Trouble { gained_at, ..stuck(began, now) };
+        Measurements {
+            logs: vec![(1, Some(gaining)), (2, Some(stuck(began, now)))],
+            ..healthy(now)
+        }
+    });
+    assert!(matches!(action, Some((8500, Verdict::Offer(_)))));
 }
 
 #[test]
