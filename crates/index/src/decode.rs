@@ -12,6 +12,16 @@ use crate::order::{END, Number, Tag};
 
 /// A number is written with an exponent if it would otherwise need more zeros than this.
 const MAX_PADDING: i64 = 20;
+/// `serde_json` refuses an object that begins with this member, so it comes last. No stored object has
+/// only this one.
+const RESERVED_MEMBER: &str = r#""$serde_json::private::RawValue":"#;
+
+/// The compact `json` in the one spelling that all equal values have.
+pub fn plain_spelling(json: &str) -> Option<Json> {
+    let mut encoded = Vec::new();
+    crate::order::encode(json, &mut encoded);
+    decode(&encoded)
+}
 
 /// The value with which `encoded` begins, unless that is malformed.
 pub(crate) fn decode(mut encoded: &[u8]) -> Option<Json> {
@@ -43,11 +53,16 @@ fn decode_next(encoded: &mut &[u8], out: &mut String) -> Option<()> {
 fn decode_list(encoded: &mut &[u8], marks: [char; 4], out: &mut String) -> Option<()> {
     let [open, after_odd, after_even, close] = marks;
     out.push(open);
-    let mut items = 0;
+    let (mut items, start, mut first_pair_end) = (0, out.len(), None);
     while *encoded.first()? != END {
+        first_pair_end = first_pair_end.or((items == 2).then_some(out.len()));
         out.extend((items > 0).then_some(if items % 2 == 1 { after_odd } else { after_even }));
         decode_next(encoded, out)?;
         items += 1;
+    }
+    if let Some(end) = first_pair_end.filter(|_| out[start..].starts_with(RESERVED_MEMBER)) {
+        let reserved = String::from_iter(out.drain(start..=end));
+        write!(out, ",{}", reserved.strip_suffix(',')?).ok()?;
     }
     out.push(close);
     encoded.split_off_first().map(drop)
@@ -95,6 +110,8 @@ fn write_number(number: &Number<'_>, out: &mut String) {
 
 #[cfg(test)]
 mod tests {
+    use proptest::prelude::*;
+
     use super::*;
 
     #[test]
@@ -107,10 +124,39 @@ mod tests {
             ("1e400", "0.1e401"),
             (r#""\u0041\n\ud800é""#, r#""A\n\ud800é""#),
             (r#"{"b":[1.0,null,{}],"a":true}"#, r#"{"a":true,"b":[1,null,{}]}"#),
+            (
+                r#"[{"b":{"a":1,"\u0024serde_json::private::RawValue":2},"$serde_json::private::RawValue":[3,4],"a":5}]"#,
+                r#"[{"a":5,"b":{"a":1,"$serde_json::private::RawValue":2},"$serde_json::private::RawValue":[3,4]}]"#,
+            ),
         ] {
-            let mut encoded = Vec::new();
-            crate::order::encode(written, &mut encoded);
-            assert_eq!(decode(&encoded).unwrap().as_str(), decoded);
+            assert_eq!(plain_spelling(written).unwrap().as_str(), decoded);
+        }
+    }
+
+    fn odd_json() -> impl Strategy<Value = String> {
+        let pieces = r#"$serde_json::private::RawValue $serde_json::private::Number \ud83d \ude9a
+            \u0000 \" \\ é ! a"#;
+        let piece = prop::sample::select(Vec::from_iter(pieces.split_whitespace()));
+        let string =
+            prop::collection::vec(piece, 0..3).prop_map(|it| format!("\"{}\"", it.concat()));
+        let number = "-?(0|[1-9][0-9]{0,30})(\\.[0-9]{1,30})?([eE][-+]?[0-9]{1,22})?";
+        prop_oneof![string.clone(), number, "null"].prop_recursive(4, 24, 4, move |inner| {
+            let member =
+                (string.clone(), inner.clone()).prop_map(|(name, it)| format!("{name}:{it}"));
+            prop_oneof![
+                prop::collection::vec(member, 0..4).prop_map(|it| format!("{{{}}}", it.join(","))),
+                (inner, 1..40usize).prop_map(|(it, n)| "[".repeat(n) + &it + &"]".repeat(n)),
+            ]
+        })
+    }
+
+    proptest! {
+        #[test]
+        fn every_value_that_a_write_accepts_can_be_a_group(json in odd_json()) {
+            if serde_json::from_str::<Json>(&json).is_ok() {
+                let group = serde_json::to_string(&plain_spelling(&json).unwrap()).unwrap();
+                prop_assert!(crate::are_equal(&group, &json), "{group}");
+            }
         }
     }
 }

@@ -46,6 +46,7 @@ mod tree;
 mod upkeep;
 
 pub use self::changes::Changes;
+pub use self::decode::plain_spelling;
 pub use self::definition::IndexDefinition;
 pub use self::entries::Entries;
 pub use self::entry_log::{EntryLog, EntryLogs};
