@@ -66,7 +66,7 @@ pub(crate) fn write_line(key: &RowKey, row: &Row, window: &KeyWindow, out: &mut 
         }
     };
     let tidemark_receipt = key.into_iter().map(char::from).collect();
-    let (sha256, in_doubt) = (hash == RequestHash::Sha256, decision == Decision::InDoubt);
+    let (sha256, in_doubt) = (hash != RequestHash::Xxh3, decision == Decision::InDoubt);
     let line = Line {
         tidemark_receipt,
         checksum,

@@ -16,14 +16,14 @@ use serde::Serialize;
 use tidemark_crdt::{
     Batch, Change, Condition, Json, Precondition, Receipt, RequestHash, Test, WriteHash, WriteKey,
 };
-use tidemark_index::encode_number;
+use tidemark_index::{encode_number, plain_spelling};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// The checksums that a receipt of one write may have.
 #[derive(Clone, Copy)]
 pub(super) enum Checksums {
-    /// Format 4 stored either of `xxh3`: decimals counted by their value, or by their text.
-    OfWrite { sha256: u64, xxh3: [u64; 2] },
+    /// A new receipt has the first of `sha256`. The others are by earlier [`Spelling`]s.
+    OfWrite { sha256: [u64; 2], xxh3: [u64; 2], conditions: u8 },
     /// Every write under the key is the same. This is its [`tidemark_crdt::WriteKey::load_checksum`].
     OfLoad(u64),
     /// The write is [restored](WriteKey::restoring), and had this checksum.
@@ -40,21 +40,35 @@ impl Checksums {
     }
 
     pub fn of(batch: &Batch) -> Self {
-        let mut has_decimal = false;
-        let by_text = request_hash(batch, &mut |decimal| {
-            has_decimal = true;
-            scalar_hash(decimal)
+        let (mut has_decimal, mut has_half) = (false, false);
+        let plain = request_hash(batch, &mut |token| {
+            has_decimal |= is_decimal(token);
+            Spelling::Ignored.hash(token, &mut has_half)
         });
-        let by_value = if has_decimal { request_hash(batch, &mut decimal_hash) } else { by_text };
-        let digest = bind_to_rows(batch, by_value);
-        let sha256 = u64::from_le_bytes(*digest.first_chunk().expect("a digest is longer"));
-        Self::OfWrite { sha256, xxh3: [by_value, by_text] }
+        let by_halves = if has_half { Spelling::OfHalves.hash_of(batch) } else { plain };
+        let by_decimals =
+            if has_decimal { Spelling::OfHalvesAndDecimals.hash_of(batch) } else { by_halves };
+        let bound = |xxh3| {
+            u64::from_le_bytes(
+                *bind_to_rows(batch, xxh3).first_chunk().expect("a digest is longer"),
+            )
+        };
+        let stored = bound(plain);
+        let conditions = match batch.precondition() {
+            Precondition::Conditions(all) => all.len().try_into().expect("a write has few"),
+            _ => 0,
+        };
+        let sha256 = [stored, if has_half { bound(by_halves) } else { stored }];
+        Self::OfWrite { sha256, xxh3: [by_halves, by_decimals], conditions }
     }
 
     /// What a new receipt stores.
     pub fn stored(self) -> (u64, RequestHash) {
         match self {
-            Self::OfWrite { sha256, .. } => (sha256, RequestHash::Sha256),
+            Self::OfWrite { sha256, conditions: 0, .. } => (sha256[0], RequestHash::Sha256),
+            Self::OfWrite { sha256, conditions, .. } => {
+                (sha256[0], RequestHash::Sha256WithConditions(conditions))
+            }
             Self::OfLoad(checksum) => (checksum, RequestHash::Xxh3),
             Self::Restored(checksum, hash) => (checksum, hash),
         }
@@ -63,18 +77,57 @@ impl Checksums {
     /// Whether `receipt` is of this write.
     pub fn matches(self, Receipt { checksum, hash, .. }: Receipt) -> bool {
         match (self, hash) {
-            (Self::OfWrite { sha256, .. }, RequestHash::Sha256) => checksum == sha256,
+            (Self::OfWrite { sha256, .. }, RequestHash::Sha256) => sha256.contains(&checksum),
+            (Self::OfWrite { .. }, RequestHash::Sha256WithConditions(_)) => {
+                self.stored() == (checksum, hash)
+            }
             (Self::OfWrite { xxh3, .. }, RequestHash::Xxh3) => xxh3.contains(&checksum),
             (Self::OfLoad(_), _) => checksum != Receipt::NO_WRITE,
-            (Self::Restored(..), _) => self.stored() == (checksum, hash),
+            // Only some receipts of a write have the number of its conditions.
+            (Self::Restored(own, own_hash), _) => {
+                own == checksum && (own_hash == RequestHash::Xxh3) == (hash == RequestHash::Xxh3)
+            }
         }
     }
 }
 
 /// The hashes that every attempt of the write `batch` has.
 pub fn write_hash(batch: &Batch) -> WriteHash {
-    let xxh3 = request_hash(batch, &mut decimal_hash);
+    let xxh3 = Spelling::Ignored.hash_of(batch);
     WriteHash { sha256: bind_to_rows(batch, xxh3), xxh3 }
+}
+
+/// What a hash takes from the text of a value, and not from its meaning.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Spelling {
+    Ignored,
+    /// The escapes in a string that has half of a surrogate pair, as in the first receipts of format 5.
+    OfHalves,
+    /// Also the text of a decimal, as in the first receipts of format 4.
+    OfHalvesAndDecimals,
+}
+
+impl Spelling {
+    fn hash_of(self, batch: &Batch) -> u64 {
+        request_hash(batch, &mut |token| self.hash(token, &mut false))
+    }
+
+    /// The hash of a scalar. Notes in `has_half` if that has half of a surrogate pair.
+    fn hash(self, token: &str, has_half: &mut bool) -> u64 {
+        if is_decimal(token) && self != Self::OfHalvesAndDecimals {
+            return decimal_hash(token);
+        }
+        if !token.contains('\\') {
+            return xxh3_64(token.as_bytes());
+        }
+        if let Ok(text) = serde_json::from_str::<String>(token) {
+            return xxh3_64(format!("\"{text}\"").as_bytes());
+        }
+        *has_half = true;
+        let plain = plain_spelling(token).filter(|_| self == Self::Ignored);
+        // The seed tells such a string from text that looks the same.
+        xxh3_64_with_seed(plain.as_ref().map_or(token, Json::as_str).as_bytes(), 1)
+    }
 }
 
 fn bind_to_rows(batch: &Batch, xxh3: u64) -> [u8; 32] {
@@ -87,7 +140,7 @@ fn bind_to_rows(batch: &Batch, xxh3: u64) -> [u8; 32] {
     digest.finish().as_ref().try_into().expect("SHA-256 has 32 bytes")
 }
 
-fn request_hash(batch: &Batch, hash_decimal: &mut impl FnMut(&str) -> u64) -> u64 {
+fn request_hash(batch: &Batch, hash_scalar: &mut impl FnMut(&str) -> u64) -> u64 {
     let start = match batch.precondition() {
         Precondition::None => 0,
         Precondition::AllExist => 1,
@@ -95,7 +148,7 @@ fn request_hash(batch: &Batch, hash_decimal: &mut impl FnMut(&str) -> u64) -> u6
         Precondition::Conditions(conditions) => {
             conditions.iter().fold(3, |hash, Condition { row, test }| match test {
                 Test::Equals { field, value } => {
-                    extend(hash, &(true, row, field, value_hash(value, hash_decimal)))
+                    extend(hash, &(true, row, field, value_hash(value, hash_scalar)))
                 }
                 Test::RegisterAtLeast { field, bound } => {
                     extend(hash, &(2_u8, row, field, decimal_hash(bound.as_str())))
@@ -109,10 +162,10 @@ fn request_hash(batch: &Batch, hash_decimal: &mut impl FnMut(&str) -> u64) -> u6
     };
     batch.ops().iter().fold(start, |hash, op| match &op.change {
         Change::Set { field, value } => {
-            extend(hash, &(true, &op.row, field, value_hash(value, hash_decimal)))
+            extend(hash, &(true, &op.row, field, value_hash(value, hash_scalar)))
         }
         Change::SetRanked { field, ranked } => {
-            let value = value_hash(&ranked.value, hash_decimal);
+            let value = value_hash(&ranked.value, hash_scalar);
             extend(hash, &(2_u8, &op.row, field, value, ranked.rank))
         }
         _ => extend(hash, &(false, op)),
@@ -136,7 +189,7 @@ enum Open {
 }
 
 /// Takes one pass and no recursion, since a value may be nested 32,768 deep.
-fn value_hash(value: &Json, hash_decimal: &mut impl FnMut(&str) -> u64) -> u64 {
+fn value_hash(value: &Json, hash_scalar: &mut impl FnMut(&str) -> u64) -> u64 {
     let combine = |first: u64, second: u64| xxh3_64_with_seed(&second.to_le_bytes(), first);
     let (mut rest, mut open) = (value.as_str(), Vec::new());
     loop {
@@ -156,8 +209,7 @@ fn value_hash(value: &Json, hash_decimal: &mut impl FnMut(&str) -> u64) -> u64 {
                 Open::Array { hash } => combine(b'['.into(), hash),
                 Open::Object { members, .. } => members.into_values().fold(b'{'.into(), combine),
             },
-            decimal if is_decimal(decimal) => hash_decimal(decimal),
-            scalar => scalar_hash(scalar),
+            scalar => hash_scalar(scalar),
         };
         match open.last_mut() {
             None => return finished,
@@ -197,16 +249,6 @@ fn decimal_hash(token: &str) -> u64 {
     xxh3_64_with_seed(&value, 2)
 }
 
-fn scalar_hash(token: &str) -> u64 {
-    let decoded = token.contains('\\').then(|| serde_json::from_str::<String>(token).ok());
-    match decoded {
-        Some(Some(text)) => xxh3_64(format!("\"{text}\"").as_bytes()),
-        // Half of a surrogate pair cannot be decoded. The seed tells it from text that looks the same.
-        Some(None) => xxh3_64_with_seed(token.as_bytes(), 1),
-        None => xxh3_64(token.as_bytes()),
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeSet;
@@ -214,7 +256,8 @@ mod tests {
     use super::*;
 
     fn hash(text: &str) -> u64 {
-        value_hash(&serde_json::from_str(text).unwrap(), &mut decimal_hash)
+        let mut hash_scalar = |token: &str| Spelling::Ignored.hash(token, &mut false);
+        value_hash(&serde_json::from_str(text).unwrap(), &mut hash_scalar)
     }
 
     #[test]
@@ -238,8 +281,12 @@ mod tests {
     }
 
     fn checksums(key: &str, value: &str) -> Checksums {
+        Checksums::of(&batch(key, value))
+    }
+
+    fn batch(key: &str, value: &str) -> Batch {
         let op = format!(r#"{{"op":"set","table":"t","key":"{key}","field":"f","value":{value}}}"#);
-        Checksums::of(&tidemark_api::parse_batch([serde_json::from_str(&op).unwrap()]).unwrap())
+        tidemark_api::parse_batch([serde_json::from_str(&op).unwrap()]).unwrap()
     }
 
     fn receipt((checksum, hash): (u64, RequestHash)) -> Receipt {
@@ -252,6 +299,41 @@ mod tests {
         let receipt = receipt(checksums("k", r#"{"a":[5e-05,1e+21]}"#).stored());
         assert!(checksums("k", r#"{"a":[0.000050,1E21]}"#).matches(receipt));
         assert!(!checksums("k", r#"{"a":[0.0005,1e21]}"#).matches(receipt));
+    }
+
+    #[test]
+    fn escapes_beside_half_of_a_surrogate_pair_change_nothing_and_earlier_receipts_match() {
+        let [raw, escaped] = [r#""é \ud83d""#, r#""\u00e9 \uD83D""#];
+        assert!(checksums("k", escaped).matches(receipt(checksums("k", raw).stored())));
+        assert!(checksums("k", raw).matches(receipt(checksums("k", escaped).stored())));
+        assert!(!checksums("k", r#""é \ud83e""#).matches(receipt(checksums("k", raw).stored())));
+        for text in [raw, escaped] {
+            let row = tidemark_crdt::RowKey::new("t", "k").unwrap();
+            let by_text = extend(0, &(true, &row, "f", xxh3_64_with_seed(text.as_bytes(), 1)));
+            let digest = bind_to_rows(&batch("k", text), by_text);
+            let earlier = u64::from_le_bytes(*digest.first_chunk().unwrap());
+            assert!(checksums("k", text).matches(receipt((earlier, RequestHash::Sha256))));
+        }
+    }
+
+    #[test]
+    fn a_condition_differs_from_the_operation_that_has_its_bytes() {
+        let [first, second] = [1, 2].map(|conditions| {
+            let row = tidemark_crdt::RowKey::new("t", "k").unwrap();
+            let value = |n| Json::of(&n).unwrap();
+            let test = |n| Test::Equals { field: "f".into(), value: value(n) };
+            let tests = (0..conditions).map(|n| Condition { row: row.clone(), test: test(n) });
+            let set = |n| Change::set("f".into(), value(n), None);
+            let ops =
+                (conditions..3).map(|n| tidemark_crdt::Op { row: row.clone(), change: set(n) });
+            let batch = Batch::new(ops.collect()).unwrap();
+            Checksums::of(&batch.only_if(Precondition::Conditions(tests.collect())).unwrap())
+        });
+        assert!(first.matches(receipt(first.stored())));
+        assert!(
+            !first.matches(receipt(second.stored())) && !second.matches(receipt(first.stored()))
+        );
+        assert!(first.matches(receipt((first.stored().0, RequestHash::Sha256))));
     }
 
     #[test]
