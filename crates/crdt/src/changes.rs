@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 
-use crate::{Json, Rank, Row, Text, TideNo};
+use crate::{Change, Json, Rank, Row, Text, TideNo};
 
 /// Changes to one row.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -64,6 +64,25 @@ impl Row {
 
     fn shown(&self, field: &Text) -> Option<(Json, Option<Rank>)> {
         Some((self.register(field)?.clone(), self.rank(field)))
+    }
+}
+
+impl From<Change> for RowChanges {
+    fn from(change: Change) -> Self {
+        let mut changes = Self::default();
+        match change {
+            Change::Set { field, value } => changes.note_register(&field, Some((value, None))),
+            Change::SetRanked { field, ranked } => {
+                changes.note_register(&field, Some((ranked.value, Some(ranked.rank))));
+            }
+            Change::Unset { field } => changes.unset.push(field),
+            Change::Incr { field, by } => drop(changes.incr.insert(field, by.into())),
+            Change::UnsetCounter { field } => changes.unset_counter.push(field),
+            Change::Add { field, member } => changes.note_member(&field, &member, true),
+            Change::Remove { field, member } => changes.note_member(&field, &member, false),
+            Change::Delete => changes.deleted = true,
+        }
+        changes
     }
 }
 

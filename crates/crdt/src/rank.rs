@@ -86,6 +86,26 @@ impl Row {
         self.registers.get(name)?.rank()
     }
 
+    /// Whether all that this delta has are ranked values, each below what `shown` gives for its register.
+    pub fn has_only_lower_ranks(&self, shown: impl Fn(&Text) -> Option<Rank>) -> bool {
+        let has_only_registers =
+            self.tombstone.is_none() && self.counters.is_empty() && self.sets.is_empty();
+        has_only_registers
+            && self
+                .registers
+                .iter()
+                .all(|(name, it)| shown(name).is_some_and(|rank| it.is_ranked_below(rank)))
+    }
+
+    /// The values of this delta that have lost to a ranked one in it, each as its `set`.
+    pub fn outranked(&self) -> impl Iterator<Item = Change> {
+        self.registers.iter().flat_map(|(name, register)| {
+            let as_set =
+                |it: &Content| Some(Change::set(name.clone(), it.json()?.clone(), it.rank()));
+            register.outranked().filter_map(as_set)
+        })
+    }
+
     /// Whether this layer has any ranked value.
     pub fn has_ranks(&self) -> bool {
         self.registers.values().any(|it| it.rank().is_some())

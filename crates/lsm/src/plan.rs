@@ -11,6 +11,8 @@ use crate::large_rows::LargeRows;
 
 /// Each input of a merge has its own readahead, so this bounds a merge's memory.
 const MAX_INPUTS: usize = 16;
+/// In stored bytes. A file can hold 4 GiB, and [`MAX_INPUTS`] files of the usual size have half of this.
+const MAX_MERGED_REGISTER_SIZE: u64 = 1 << 30;
 /// While writes keep coming, full compaction gets only this fraction of its rate.
 const BUSY_SHARE: f64 = 1.0 / 32.0;
 
@@ -52,8 +54,9 @@ impl Policy {
                 weight >= self.upper_ratio * size(run) || deleted > self.bottom_ratio * size(run)
             }
         };
-        let oldest = (0..runs.len().saturating_sub(1)).find(is_due)?;
-        Some(oldest..runs.len().min(oldest + MAX_INPUTS))
+        let due = (0..runs.len().saturating_sub(1)).filter(is_due);
+        let mut merges = due.map(|oldest| oldest..runs.len().min(oldest + MAX_INPUTS));
+        merges.find(|inputs| can_merge(&runs[inputs.clone()]))
     }
 
     /// Whether enough time has passed for the budget to cover a full compaction.
@@ -86,6 +89,16 @@ impl Policy {
         let budget_time = quiet.max(ages.bottom.mul_f64(BUSY_SHARE));
         budget_time.as_secs_f64() * self.full_compaction_rate as f64 >= cost
     }
+}
+
+/// Whether every register would fit in a file if `inputs` were merged.
+///
+/// No part can split a register, and with falling ranks it needs all its values until the tidemark has
+/// passed them. A file with that much is merged only then, which leaves one value.
+fn can_merge(inputs: &[&Run]) -> bool {
+    let largest_parts = |run: &Run| run.files.iter().map(|it| u64::from(it.meta.parts_size)).max();
+    let unstable = inputs.iter().filter(|run| !would_be_stable(run, inputs));
+    unstable.filter_map(|run| largest_parts(run)).sum::<u64>() <= MAX_MERGED_REGISTER_SIZE
 }
 
 /// The bytes of `bottom` that tombstones would free, if it were merged with `newer`.

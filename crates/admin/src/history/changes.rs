@@ -7,7 +7,7 @@ use serde::Serialize;
 use tidemark_bucket::Error as BucketError;
 use tidemark_bucket::format::Tide;
 use tidemark_bucket::sst::{Block, InMemorySst, Source};
-use tidemark_crdt::{Delete, RowChanges, RowKey, Span, TideNo, VersionVector};
+use tidemark_crdt::{Delete, Op, Row, RowChanges, RowKey, Span, TideNo, VersionVector};
 use tidemark_places::Places;
 
 use super::ahead::Ahead;
@@ -39,7 +39,7 @@ struct Line<'a> {
 pub enum Show {
     /// Only what took effect.
     Effects,
-    /// Also what lost to a concurrent write of an earlier tide.
+    /// Also what lost to a rank, to a concurrent delete, or to a concurrent write of an earlier tide.
     AlsoLost,
 }
 
@@ -93,6 +93,11 @@ pub async fn print(
             let asked = delta.clone().into_changes();
             print_line(&when, key, asked.split(&before, &joined(&before, delta)))?;
         }
+        if show == Show::AlsoLost {
+            for Op { row, change } in lost_within(&tide, &deltas, rows)? {
+                print_line(&when, &row, (RowChanges::default(), change.into()))?;
+            }
+        }
         if ahead.is_reached_by(&tide.header) {
             for (key, rest) in ahead.take_rest(&mut recent).await? {
                 print_line(&when, &key, rest)?;
@@ -111,6 +116,19 @@ pub async fn print(
     }
     out.flush().map_err(Error::Output)?;
     is_whole.map(|()| lines)
+}
+
+/// The operations on `rows` that have lost to a rank or a delete of their own `tide`, which has `deltas`.
+fn lost_within(tide: &Tide, deltas: &[(RowKey, Row)], rows: &Selection) -> Result<Vec<Op>> {
+    let mut lost = Vec::new();
+    for (row, delta) in deltas {
+        lost.extend(delta.outranked().map(|change| Op { row: row.clone(), change }));
+    }
+    if let Some(left_out) = &tide.announcements.lost {
+        let ops = left_out.unpack(tide.header.id().key())?.into_iter().map(|it| it.op);
+        lost.extend(ops.filter(|op| rows.contains(op.row.as_bytes())));
+    }
+    Ok(lost)
 }
 
 /// Whether `from`, which is before tide 2, is also before the history of a database that began with rows.

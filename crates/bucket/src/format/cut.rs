@@ -17,7 +17,7 @@ use tidemark_crdt::{Dot, LogId, Position, Write};
 use super::frame::{self, Kind};
 use super::tide::{deserialize_envelope, serialize_envelope};
 use super::{
-    Announcements, Features, Owners, Segment, TideEncoder, TideHeader, TideId, WriteTimes,
+    Announcements, Features, LostOps, Owners, Segment, TideEncoder, TideHeader, TideId, WriteTimes,
 };
 use crate::{Error, ObjectKey, Result};
 
@@ -32,6 +32,9 @@ pub struct Intake {
     first_log: Option<LogId>,
     /// Differs if `repair` has emptied or rewritten one of the segments.
     checksum: u32,
+    /// Whether the tide lists its [lost operations](Announcements::lost). Its cut says so, since an
+    /// earlier program made the same tide without them.
+    lists_lost: bool,
 }
 
 impl Intake {
@@ -42,6 +45,7 @@ impl Intake {
         let sum = frame::checksum(marks.map(u64::to_le_bytes).as_flattened(), position.log);
         self.checksum = self.checksum.wrapping_add(sum);
         self.first_log = self.first_log.or(writes.first().map(|_| position.log));
+        self.lists_lost = self.lists_lost || writes.iter().any(|it| it.can_displace_others());
         self.writes.extend((0..).map(|index| Dot { position, index }).zip(writes));
         let rest = Segment { writes: Vec::new(), carried: Vec::new(), ..segment };
         self.segments.push((position.log, rest));
@@ -55,6 +59,7 @@ impl Intake {
         header: &TideHeader,
         announcements: &mut Announcements,
     ) -> Vec<(LogId, Arc<Write>)> {
+        announcements.lost = self.lists_lost.then(LostOps::default);
         let dropped = BTreeSet::from_iter(&announcements.dropped);
         let refused = BTreeMap::from_iter(announcements.refused.iter().copied());
         self.writes.retain_mut(|(dot, write)| {
@@ -119,6 +124,8 @@ impl Cut {
         let included = std::mem::take(&mut rest.vector.logs);
         let taken = possible_logs(before, header.vector.next_log)
             .map(|last| included.get(&last.log).map_or(0, |seq| 1 + seq - last.seq));
+        let lost = intake.lists_lost.then(LostOps::default);
+        let announcements = &Announcements { lost, ..announcements.clone() };
         Self {
             id: header.id(),
             repeats: 0,
@@ -178,6 +185,7 @@ impl Cut {
         header.owners = owners;
 
         announcements.cuts = cuts;
+        let intake = Intake { lists_lost: announcements.lost.is_some(), ..intake };
         let writes = intake.finish(before, &header, &mut announcements);
         let header = Arc::new(header);
         Ok(Some((header.clone(), TideEncoder::new(header, writes).encode(announcements))))

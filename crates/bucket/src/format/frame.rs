@@ -29,7 +29,10 @@ const FORMAT_3: u8 = 3;
 const HEADER_SIZE: usize = 10;
 /// The bytes that an envelope adds to its payload.
 pub(crate) const OVERHEAD: usize = HEADER_SIZE + 4;
+/// The limit for everything but a part of a row. Writers end a segment, a block or a chunk long before it.
 const MAX_DECOMPRESSED_SIZE: usize = 1 << 30;
+/// A block of zstd takes at least 4 bytes, and holds at most 128 KiB.
+const MAX_ZSTD_RATIO: u64 = 32 << 10;
 const CANNOT_DECOMPRESS: &str = "it cannot be decompressed";
 
 const MIGRATE_FROM_EARLIER_FORMAT: &str = "this database has an earlier format of Tidemark. To \
@@ -78,7 +81,7 @@ pub(crate) fn wrap(key: ObjectKey, kind: Kind, payload: &[u8]) -> Vec<u8> {
     let mut out = Vec::with_capacity(payload.len() + OVERHEAD);
     out.extend(MAGIC);
     out.extend([kind as u8, kind.version()]);
-    out.extend((payload.len() as u32).to_le_bytes());
+    out.extend(stored_length(payload.len()).to_le_bytes());
     out.extend(payload);
     append_checksum(&mut out, 0, key.salt());
     out
@@ -230,8 +233,36 @@ pub(crate) fn compress(plain: &[u8], level: i32, out: &mut Vec<u8>) {
     out.extend(zstd(plain, level));
 }
 
+/// `length` as it is stored. Cutting it off would make an object that nobody can read.
+pub(crate) fn stored_length(length: usize) -> u32 {
+    u32::try_from(length).expect("no object or section has 4 GiB")
+}
+
+/// As [`compress`], for a part of a row. That has no limit, since one register may fill it. Only the
+/// zstd frame has all bits of its size.
+pub(crate) fn compress_any_size(plain: &[u8], level: i32, out: &mut Vec<u8>) {
+    out.extend((plain.len() as u32).to_le_bytes());
+    out.extend(zstd_any_size(plain, level));
+}
+
+/// The inverse of [`compress_any_size`].
+pub(crate) fn decompress_any_size(bytes: &[u8]) -> Result<Vec<u8>, &'static str> {
+    let (low_bits, frame) = bytes.split_first_chunk().ok_or(CANNOT_DECOMPRESS)?;
+    let size = zstd::zstd_safe::get_frame_content_size(frame).ok().flatten();
+    let is_possible = |&size: &u64| {
+        size as u32 == u32::from_le_bytes(*low_bits) && size / MAX_ZSTD_RATIO <= frame.len() as u64
+    };
+    let size = size.filter(is_possible).and_then(|size| size.try_into().ok());
+    unzstd_any_size(frame, size.ok_or(CANNOT_DECOMPRESS)?)
+}
+
 /// A zstd frame alone.
 pub(crate) fn zstd(plain: &[u8], level: i32) -> Vec<u8> {
+    assert!(plain.len() <= MAX_DECOMPRESSED_SIZE, "no reader would decompress this");
+    zstd_any_size(plain, level)
+}
+
+fn zstd_any_size(plain: &[u8], level: i32) -> Vec<u8> {
     let compressed = COMPRESSOR.with_borrow_mut(|zstd| {
         zstd.set_compression_level(level)?;
         zstd.compress(plain)
@@ -246,8 +277,15 @@ pub(crate) fn decompress(bytes: &[u8]) -> Result<Vec<u8>, &'static str> {
 
 /// The inverse of [`zstd()`], for bytes whose size was `size`.
 pub(crate) fn unzstd(frame: &[u8], size: usize) -> Result<Vec<u8>, &'static str> {
+    if size > MAX_DECOMPRESSED_SIZE {
+        return Err(CANNOT_DECOMPRESS);
+    }
+    unzstd_any_size(frame, size)
+}
+
+fn unzstd_any_size(frame: &[u8], size: usize) -> Result<Vec<u8>, &'static str> {
     let mut plain = Vec::new();
-    plain.try_reserve_exact(size.min(MAX_DECOMPRESSED_SIZE)).map_err(|_| CANNOT_DECOMPRESS)?;
+    plain.try_reserve_exact(size).map_err(|_| CANNOT_DECOMPRESS)?;
     match DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress_to_buffer(frame, &mut plain)) {
         Ok(got) if got == size => Ok(plain),
         _ => Err(CANNOT_DECOMPRESS),

@@ -9,9 +9,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use tidemark_crdt::{LogId, Op, Row, RowKey, Write, gather_receipts, gather_rows};
+use tidemark_crdt::{LogId, LostOp, Op, Row, RowKey, Write, gather_receipts, gather_rows};
 
-use super::{Announcements, Tide, TideHeader};
+use super::{Announcements, LostOps, Tide, TideHeader};
 use crate::Env;
 use crate::sst::{KeyRange, SstOptions, SstWriter};
 
@@ -83,13 +83,15 @@ impl<W: Deref<Target = Write>> TideEncoder<W> {
         SstWriter::new(self.header.id().key(), SstOptions::TIDE)
     }
 
-    fn write(&self, partition: &Partition) -> SstWriter {
-        let mut writer = self.writer();
-        self.write_to(partition, &mut writer);
-        writer
+    fn write(&self, partition: &Partition) -> (SstWriter, LostOps) {
+        let (mut writer, mut lost) = (self.writer(), LostOps::default());
+        lost.extend(&self.write_to(partition, &mut writer));
+        (writer, lost)
     }
 
-    fn write_to(&self, partition: &Partition, writer: &mut SstWriter) {
+    /// Returns the operations that the rows leave out.
+    fn write_to(&self, partition: &Partition, writer: &mut SstWriter) -> Vec<LostOp> {
+        let mut lost = Vec::new();
         let push = |(key, row): (&RowKey, Row)| writer.push(key.as_bytes(), &row);
         match partition {
             Partition::Rows(ops) => {
@@ -97,27 +99,31 @@ impl<W: Deref<Target = Write>> TideEncoder<W> {
                     let (log, write) = &self.writes[at as usize];
                     (&write.ops[index as usize], &**write, *log)
                 };
-                gather_rows(self.header.tide, ops.iter().map(op_at).collect()).for_each(push);
+                let ops = ops.iter().map(op_at).collect();
+                gather_rows(self.header.tide, ops, |op| lost.push(op)).for_each(push);
             }
             Partition::Receipts => {
                 let writes = self.writes.iter().map(|(_, write)| &**write).collect();
                 gather_receipts(self.header.tide, writes).for_each(push);
             }
         }
+        lost
     }
 
     /// Concatenates `writers`, of which there is one for each partition.
     fn finish(
         &self,
-        announcements: Announcements,
-        writers: impl IntoIterator<Item = SstWriter>,
+        mut announcements: Announcements,
+        writers: impl IntoIterator<Item = (SstWriter, LostOps)>,
     ) -> Bytes {
-        let mut sst = self.writer();
-        for (partition, writer) in self.partitions.iter().zip(writers) {
+        let (mut sst, mut all_lost) = (self.writer(), LostOps::default());
+        for (partition, (writer, lost)) in self.partitions.iter().zip(writers) {
+            all_lost.append(lost);
             if !sst.append(writer) {
                 self.write_to(partition, &mut sst);
             }
         }
+        announcements.lost = announcements.lost.and(Some(all_lost)).filter(|it| !it.is_empty());
         Tide::encode_with_sst(&self.header, announcements, sst)
     }
 }

@@ -2,7 +2,7 @@
 
 use tidemark_crdt::{ElementKey, Row, RowKey};
 
-use super::block::{BlockWriter, PlainWriter, shared_length};
+use super::block::{BlockWriter, MAX_KEY_SIZE, PlainWriter, shared_length};
 use super::part::{self, Continuation, Directory, Part, RowSize, Splitter};
 use super::{Filter, Joined, KeyHash, SstMeta, possible_deadlines_ms, section_salt};
 use crate::format::frame;
@@ -250,6 +250,9 @@ impl SstWriter {
     /// Adds `row` in parts, whatever its size.
     pub fn push_split(&mut self, key: &[u8], row: Row) {
         let mut splitter = Splitter::new(row.tombstone(), self.options.part_size);
+        if let ObjectKey::Tide(..) = self.object {
+            splitter.measure = RowSize::in_tide;
+        }
         for element in row.into_elements() {
             if let Some(part) = splitter.push(element) {
                 self.append_part(key, part);
@@ -305,6 +308,7 @@ impl SstWriter {
         }
         let last = &self.meta.last[..];
         assert!(key > last, "keys must be strictly ascending");
+        assert!(key.len() <= MAX_KEY_SIZE, "no reader would take this key");
         assert!(self.meta.continuation.is_none(), "a continuation has one row");
         if self.meta.rows == 0 {
             self.meta.first = key.to_vec();
@@ -339,7 +343,7 @@ impl SstWriter {
 }
 
 fn offset_of_end(bytes: &[u8]) -> u32 {
-    u32::try_from(bytes.len()).expect("an SST is far smaller than 4 GiB")
+    frame::stored_length(bytes.len())
 }
 
 /// Checksums whatever `write` appends, and returns the size of the section.
@@ -349,5 +353,5 @@ fn append_section(out: &mut Vec<u8>, salt: u32, write: impl FnOnce(&mut Vec<u8>)
     if out.len() > start {
         frame::append_checksum(out, start, section_salt(salt, start as u64));
     }
-    (out.len() - start) as u32
+    frame::stored_length(out.len() - start)
 }

@@ -147,6 +147,7 @@ fn announcements() -> Announcements {
         link_delay_ms: 0,
         cuts: Default::default(),
         refused: Vec::new(),
+        lost: None,
     }
 }
 

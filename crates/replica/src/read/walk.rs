@@ -63,7 +63,7 @@ pub(super) trait Visitor: Send {
 pub(super) async fn exists(row: Joined) -> tidemark_bucket::Result<bool> {
     Ok(match row.whole() {
         Some(whole) => whole.exists(),
-        None => row.min_visible_size() > 0 || Box::pin(row.first_visible()).await?.is_some(),
+        None => Box::pin(row.first_visible()).await?.is_some(),
     })
 }
 

@@ -64,6 +64,11 @@ impl RowCache {
         self.rows.contains_key(key.as_bytes())
     }
 
+    /// Whether the row is cached, and had a rank when it was last used.
+    pub fn has_ranks(&self, key: &RowKey) -> bool {
+        self.rows.get(key.as_bytes()).is_some_and(|entry| entry.row.has_ranks())
+    }
+
     pub fn get(&mut self, key: &RowKey) -> Option<Arc<Row>> {
         let entry = self.rows.to_back(key)?;
         if entry.pending.is_empty() {

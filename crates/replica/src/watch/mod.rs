@@ -18,6 +18,7 @@ mod catch_up;
 mod event;
 mod live;
 mod old_keys;
+mod outranked;
 mod shard;
 mod sleepers;
 mod start;
@@ -382,6 +383,9 @@ impl Watch {
         let (upto, keys) = (batch.upto, Vec::from_iter(batch.keys.drain(..rows.len())));
         for (key, row) in keys.into_iter().zip(rows) {
             let bookmark = self.pass(&key, upto);
+            if self.is_outranked(&key, &row) {
+                continue;
+            }
             let hash = || xxh3_128(&postcard::to_stdvec(&row).expect("a vector takes any bytes"));
             let previous_hash = if upto.is_none() {
                 self.delivered_early.insert(key.clone(), hash())
@@ -408,6 +412,9 @@ impl Watch {
         let upto = batch.upto;
         for key in std::mem::take(&mut batch.keys) {
             let bookmark = self.pass(&key, upto);
+            if self.is_cached_row_outranked(&key) {
+                continue;
+            }
             self.events.push_back(Event::Key { key, version: answer.version.clone(), bookmark });
         }
     }

@@ -19,6 +19,7 @@ const MAX_POSITIONS: usize = 1 << 20;
 
 /// Appends `positions`, which are in order and distinct.
 pub(super) fn put_positions(out: &mut Vec<u8>, positions: &[Position], level: i32) {
+    assert!(positions.len() <= MAX_POSITIONS, "no reader would take this block");
     let [mut log_steps, mut firsts, mut seq_steps] = [(); 3].map(|()| Vec::new());
     let mut last: Option<Position> = None;
     for &at in positions {

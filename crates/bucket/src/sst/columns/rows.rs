@@ -106,6 +106,7 @@ impl RowsWriter {
     /// Adds any bytes. What is not part of a cell, such as all of a directory, stays in the row's
     /// template.
     pub fn push(&mut self, encoded: &[u8]) {
+        assert!(encoded.len() < MAX_ROW_SIZE, "no reader would take this row");
         let (mut done, mut current) = (0, Stamp::default());
         let (cells_before, stamps_before) = (self.cells.count(), self.stamps.len());
         self.row_template.clear();
