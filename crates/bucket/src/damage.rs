@@ -5,7 +5,7 @@ use bytes::Bytes;
 use crate::{Bucket, Error, ObjectKey, Result};
 
 /// An object that fails its checksum is read until the same bytes come twice, at most this often.
-const MAX_READS: usize = 4;
+pub(crate) const MAX_READS: usize = 4;
 
 /// Decodes what `download` gives. Fails with [`Error::Corrupt`] only if the same damaged bytes come
 /// twice in a row.

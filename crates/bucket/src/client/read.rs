@@ -11,6 +11,7 @@ use super::class::RequestClass;
 use super::download::Fetched;
 use super::pool;
 use super::priority::Patience;
+use crate::damage::MAX_READS;
 use crate::{Bucket, Error, ObjectKey, Result, Versioned};
 
 impl Bucket {
@@ -105,17 +106,23 @@ impl Bucket {
     /// A byte range of an object that is expected to exist.
     pub async fn get_range(&self, key: ObjectKey, range: Range<u64>) -> Result<Bytes> {
         let options = GetOptions { range: Some(range.clone().into()), ..GetOptions::default() };
-        let truncated = || Error::corrupt(key, "it is truncated");
-        match self.fetch(key, options).await.map(Fetched::found) {
-            Ok(Some(got)) if got.value.len() as u64 == range.end - range.start => Ok(got.value),
-            Ok(Some(_)) => Err(truncated()),
-            Ok(None) => Err(Error::Gone(key)),
-            Err(error) if is_about_range(&error) => {
-                let is_short = self.head(key).await?.is_some_and(|size| size < range.end);
-                Err(if is_short { truncated() } else { error })
+        for _ in 0..MAX_READS {
+            let error = match self.fetch(key, options.clone()).await.map(Fetched::found) {
+                Ok(Some(got)) if got.value.len() as u64 == range.end - range.start => {
+                    return Ok(got.value);
+                }
+                Ok(Some(_)) => None,
+                Ok(None) => return Err(Error::Gone(key)),
+                Err(error) if is_about_range(&error) => Some(error),
+                Err(error) => return Err(error),
+            };
+            // An answer may have been cut short on its way, so only the size shows damage.
+            if self.head(key).await?.is_some_and(|size| size < range.end) {
+                return Err(Error::corrupt(key, "it is truncated"));
             }
-            Err(error) => Err(error),
+            error.map_or(Ok(()), Err)?;
         }
+        Err(Error::Unreachable(format!("each download of {key} ends early")))
     }
 
     /// One GET or HEAD, with no timeout or retry.

@@ -24,8 +24,8 @@ use crate::{Error, ObjectKey, Result};
 /// The segments that go into one tide.
 #[derive(Default)]
 pub struct Intake {
-    /// Their writes. The logs come in order of their ids, beginning at any of them.
-    pub writes: Vec<(Dot, Arc<Write>)>,
+    /// Their writes, in any order of the logs until they are [sorted](Self::sort).
+    writes: Vec<(Dot, Arc<Write>)>,
     /// The segments, without their writes.
     segments: Vec<(LogId, Segment)>,
     /// The log of the first write, even if that is dropped.
@@ -51,6 +51,24 @@ impl Intake {
         self.segments.push((position.log, rest));
     }
 
+    /// Whether the segments have any write.
+    pub fn has_writes(&self) -> bool {
+        !self.writes.is_empty()
+    }
+
+    /// The writes, in their order in the tide.
+    pub fn writes(&mut self) -> &[(Dot, Arc<Write>)] {
+        self.sort();
+        &self.writes
+    }
+
+    /// Puts the writes in the order of [`Cut::slots`], however the logs were interleaved. The order
+    /// decides what a tide holds, and a cut records only the first log.
+    fn sort(&mut self) {
+        let first = self.first_log;
+        self.writes.sort_by_key(|(dot, _)| (Some(dot.position.log) < first, dot.position.log));
+    }
+
     /// Returns the writes for the [`TideEncoder`] of the tide with `header`, and puts their times in
     /// its `announcements`. Those have the verdicts on the proposals.
     pub fn finish(
@@ -59,6 +77,7 @@ impl Intake {
         header: &TideHeader,
         announcements: &mut Announcements,
     ) -> Vec<(LogId, Arc<Write>)> {
+        self.sort();
         announcements.lost = self.lists_lost.then(LostOps::default);
         let dropped = BTreeSet::from_iter(&announcements.dropped);
         let refused = BTreeMap::from_iter(announcements.refused.iter().copied());

@@ -112,6 +112,15 @@ fn a_cut_makes_the_same_bytes_of_a_tide_that_refuses_a_write() {
 }
 
 #[test]
+fn the_writes_have_the_order_of_the_cuts_slots_although_their_logs_were_interleaved() {
+    let before = fleet(4);
+    let (header, mut intake) = next_tide(&before, [3, 1, 4, 3, 1, 2].into_iter());
+    let cut = Cut::new(&before, &header, &SendTiming::default().into(), &intake);
+    let taken = Vec::from_iter(intake.writes().iter().map(|(dot, _)| dot.position));
+    assert_eq!(taken, Vec::from_iter(cut.slots(&before)));
+}
+
+#[test]
 fn any_damage_to_a_batch_is_an_error() {
     let is_corrupt =
         |key, bytes: &[u8]| matches!(Cuts::decode(key, bytes), Err(Error::Corrupt { .. }));

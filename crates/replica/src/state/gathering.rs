@@ -89,7 +89,7 @@ impl Gathering {
             Some(before) if before.term == header.term => {
                 let since = sent - before.sent;
                 let proof = self.unacknowledged.take_if(|it| it.tide <= header.acknowledged);
-                let proved = proof.map(|it| later(it.at, (sent - it.sent).min(usual_wait(timing))));
+                let proved = proof.map(|it| later(it.at, time_to_credit(sent - it.sent, timing)));
                 match (before.date, proved) {
                     (Date::Known(at), _) => Date::Known(later(at, since).max(proved.unwrap_or(at))),
                     (_, Some(proved)) => Date::Known(proved),
@@ -150,11 +150,12 @@ impl Gathering {
     }
 }
 
-/// The longest time from the sending of a tide to that of the one with this `timing` that
-/// acknowledges it. More than that was spent on a slow upload.
-fn usual_wait(timing: SendTiming) -> Duration {
-    let gap = Duration::from_millis(timing.gap_ms.into());
-    if timing.steady { gap + USUAL_UPLOAD_TIME } else { HEARTBEAT_TIDE_INTERVAL }
+/// How long after a tide's arrival the one that acknowledges it counts as sent. That one has this
+/// `timing`, and was sent `wait` after the first. A long wait was spent on a slow upload.
+fn time_to_credit(wait: Duration, timing: SendTiming) -> Duration {
+    let announced = Duration::from_millis(timing.gap_ms.into());
+    let gap = if timing.steady { announced } else { HEARTBEAT_TIDE_INTERVAL };
+    if wait <= gap + USUAL_UPLOAD_TIME { wait.min(HEARTBEAT_TIDE_INTERVAL) } else { Duration::ZERO }
 }
 
 /// Whether the gatherer has yet to read every log since it took over.
