@@ -111,6 +111,7 @@ impl Compactor {
         let watching_places = vec![
             env.spawn(join(lookout, sweeping).map(drop)),
             gather_places.report_silence(),
+            gather_places.keep_marks(),
             report_spare_places(gather_places.clone()),
         ];
         let (stop, stopping) = watch::channel(false);

@@ -6,7 +6,7 @@ from functools import partial
 from multiprocessing import Pool
 from typing import NamedTuple
 
-from . import ballots, leases, register, segments, tides, twins
+from . import ballots, leases, marks, outages, register, segments, tides, twins
 from .faults import Faults
 from .search import Outcome
 from .whole import schedule
@@ -14,7 +14,8 @@ from .whole import schedule
 SMALL_MODELS = {"segments": segments.check, "tides": tides.check, "register": register.check}
 TWIN_MODELS = {"twin slot": twins.check_slot, "twin votes": twins.check_votes}
 LEASE_MODELS = {"lease": leases.check_seal, "drain": leases.check_drain}
-EXHAUSTIVE_MODELS = SMALL_MODELS | TWIN_MODELS | LEASE_MODELS | {"ballots": ballots.check}
+OTHER_MODELS = {"ballots": ballots.check, "marks": marks.check, "outage": outages.check}
+EXHAUSTIVE_MODELS = SMALL_MODELS | TWIN_MODELS | LEASE_MODELS | OTHER_MODELS
 SURVIVED = ("silent", "forgets 0", "two 0")
 QUICK_SEEDS, ALL_SEEDS, MAX_FAILING_SEEDS = 60, 5_000, 20_000
 
@@ -45,6 +46,11 @@ TABLE = [
     ("lease", "emptied", "short_freeze,all_heard", "short_freeze"),
     ("lease", "emptied emptied", "", "design"),
     ("ballots", "emptied", "design", "proposes_early promise_unchecked acceptance_unchecked"),
+    ("marks", "rollback", "design", "all_or_none two_raise_counters"),
+    ("marks", "paused", "design", "two_raise_counters"),
+    ("outage", "slow", "design", "one_failure whole_operation from_the_first_request"),
+    ("outage", "dead", "design", "retried_for_ever"),
+    ("outage", "long-dead", "design", "counted_for_each_decision"),
     ("segments", "silent", "drain_by_two", "stored_in_one drain_by_one"),
     ("segments", "forgets 0", "", "drain_by_two"),
     ("tides", "silent", "", "unconfirmed head_takes_seal no_fence no_snapshot_check"),
@@ -115,7 +121,7 @@ def main() -> int:
         for switch in switches.split()
     ]
     # Each of the others has hundreds of thousands of states.
-    is_quick = [it.model != "segments" or it.faults == "two 0" for it in cases]
+    is_quick = [it.model not in ("segments", "marks") or it.faults == "two 0" for it in cases]
     cases = [it for it, quick in zip(cases, is_quick, strict=True) if options.all or quick]
     cases = [it for it in cases if all(word in str(it) for word in options.words)]
     surprises, seeds = 0, ALL_SEEDS if options.all else QUICK_SEEDS

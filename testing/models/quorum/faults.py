@@ -10,7 +10,7 @@ healed P     `silent` until the log has ended and is healed, and then `forgets P
 pair P       `silent` and `forgets P` at once, and nothing shows the loss. This is NOT survived.
 loses        `silent`, and any one object or twin is lost. Only `twins` has this fault.
 
-`leases` and `ballots` have faults of their own.
+`leases`, `ballots`, `marks` and `outages` have faults of their own.
 """
 
 from collections.abc import Collection

@@ -484,9 +484,9 @@ async fn a_place_that_refuses_writes_is_not_spare() {
         Ok(Bucket::new(stores[index].clone(), Env::system(0)))
     };
     let places = Places::new(rig.direct(0), connect).in_quorum(&*rig.manifest().await, 0).unwrap();
-    for _ in 0..4 {
-        places.quorum().unwrap().keep_continuity().await.unwrap_err();
-    }
+    let keeper = places.keep_marks();
+    tokio::time::sleep(std::time::Duration::from_secs(9)).await;
+    drop(keeper);
     assert_eq!(spare(&rig).await, (Some(0), 0));
 }
 

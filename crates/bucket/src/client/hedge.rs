@@ -21,7 +21,7 @@ use super::class::{Direction, RequestClass};
 use super::clock::{InvalidClock, while_clock_is_valid};
 use super::counters::{Counters, KindCounters};
 use super::credentials::CredentialFlags;
-use super::download::Downloads;
+use super::download::{DownloadWatch, Downloads};
 use super::monitor::{Monitor, SILENCE_TIMEOUT};
 use super::upload::{is_moving, note_overdue};
 use crate::{Env, Error, Result};
@@ -141,13 +141,17 @@ impl Sender {
         class: RequestClass,
         attempt: impl Fn() -> F,
     ) -> Result<T> {
+        DownloadWatch::note_step();
         let mut failures = 0;
         loop {
             self.count_requests(class, 1);
             failures += 1;
             let sent = Instant::now();
             match attempt().await.inspect_err(|error| self.note_failure(class, error, sent)) {
-                Ok(done) => return Ok(done),
+                Ok(done) => {
+                    DownloadWatch::note_step();
+                    return Ok(done);
+                }
                 Err(error) => self.wait_to_retry(class, error, failures).await?,
             }
         }
@@ -204,12 +208,14 @@ impl Sender {
         size: usize,
         attempt: impl Fn() -> F,
     ) -> Option<Result<T>> {
+        DownloadWatch::note_step();
         let began = Instant::now();
         let timed = || async {
             let sent = Instant::now();
             self.count_requests(class, 1);
             let result = self.upload(size, pin!(attempt())).await;
             let answer = result.inspect_err(|error| self.note_failure(class, error, sent))?;
+            DownloadWatch::note_step();
             let mut monitor = self.monitor();
             monitor.answered(class, began, sent);
             monitor.look_for_queue(class, size, sent);

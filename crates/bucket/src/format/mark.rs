@@ -10,6 +10,8 @@ use crate::{ListId, Nonce, ObjectKey, Result};
 
 /// Older addresses are forgotten.
 const MAX_ADDRESSES: usize = 24;
+/// The counts of the pairs follow the counters of the three places.
+const FIRST_PAIR: usize = 3;
 
 /// One place's mark, for one list of places. Its key has that list's id.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,6 +22,8 @@ pub struct Mark {
     pub creator: Nonce,
     /// A counter for each place. The place's own is 0 in a new mark, and rises while it keeps all that
     /// it has acknowledged. The others are values that those places once had.
+    ///
+    /// The [counts of the pairs](Self::pair_count) may follow. A program that does not know them keeps them.
     pub counters: Vec<u64>,
     /// The [addresses](crate::Bucket::address_hash) at which the list's places were found sound,
     /// oldest first.
@@ -38,6 +42,23 @@ impl Mark {
     pub fn raise(&mut self, index: usize, value: u64) {
         self.counters.resize(self.counters.len().max(index + 1), 0);
         self.counters[index] = self.counters[index].max(value);
+    }
+
+    /// The highest counter of any place.
+    pub fn last_round(&self) -> u64 {
+        self.counters.iter().take(FIRST_PAIR).copied().max().unwrap_or(0)
+    }
+
+    /// How many rounds this place has made with the one at `other`, while the third was not heard.
+    pub fn pair_count(&self, other: usize) -> u64 {
+        self.counter(FIRST_PAIR + other)
+    }
+
+    /// Makes that count at least `value`.
+    pub fn raise_pair_count(&mut self, other: usize, value: u64) {
+        if value > self.pair_count(other) {
+            self.raise(FIRST_PAIR + other, value);
+        }
     }
 
     /// Notes that a place was found sound at `address`.

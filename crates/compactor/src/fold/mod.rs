@@ -9,7 +9,7 @@
 //! - `epoch` is one epoch's work: folding and publishing at each tick.
 //! - `backlog` supplies the tides, from memory when it can.
 //! - `archive` stores the packs and pins of the history.
-//! - `marks` keeps the marks of a quorum, and replaces a place that has lost them.
+//! - `replacement` replaces a place of a quorum that has lost its marks.
 //! - `new_files` notices a rollback that comes just before a swap.
 //! - `stall` decides when to give up the epoch, because folds, merges or sweeps keep failing.
 //! - `stand_in` lets a replica fold while no compactor does.
@@ -18,8 +18,8 @@ mod archive;
 mod backlog;
 mod claim;
 mod epoch;
-mod marks;
 mod new_files;
+mod replacement;
 mod stall;
 mod stand_in;
 

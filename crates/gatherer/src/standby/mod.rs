@@ -256,6 +256,8 @@ impl Standby {
         tracing::info!(%term, home, after_tide = gatherer.first_tide - 1, "gathering");
         metrics::counter!("tidemark_takeovers_total").increment(1);
         self.set_active(true);
+        // A compactor keeps the marks at all times.
+        let _keeping_marks = (!self.is_compactor()).then(|| self.in_region.keep_marks());
         let span = tracing::info_span!("term", id = %term);
         let ended = tokio::select! {
             biased;

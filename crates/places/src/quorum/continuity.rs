@@ -1,9 +1,12 @@
 //! The counters that show whether a place has been emptied or rolled back (rule Q27 in
 //! `docs/protocol.md`).
 //!
-//! In each *round* the compactor raises the counter in each sound place's mark, and records there the
-//! counters that the others had. A place that was only down is still sound, and counts at once when it
-//! returns.
+//! Each *round* raises the counter in each sound place's mark, and records there the counters that the
+//! others had. A place that was only down is still sound, and counts at once when it returns.
+//!
+//! A round that has heard only two places raises no counter. The third may have the only record that shows
+//! a rollback, and the counter would pass that. Such a round raises a count of that *pair* instead, which
+//! no round with another place touches.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -14,7 +17,7 @@ use tidemark_bucket::{Error, Result};
 use tokio::time::timeout;
 
 use super::marks::Marks;
-use super::place::DOWN_AFTER;
+use super::outage::DOWN_AFTER;
 use super::{Kind, Place, Quorum, Subset};
 
 /// A place whose counter is further behind another's takes no writes.
@@ -25,7 +28,7 @@ const MAX_MISSED_ROUNDS: u64 = 2;
 pub enum Unfit {
     /// It has been emptied or rolled back, and is not sound.
     GoneBack,
-    /// The compactor has failed to raise its counter several times in a row.
+    /// Its counter has missed several rounds in a row.
     TakesNoWrites,
 }
 
@@ -93,26 +96,80 @@ impl Quorum {
     }
 }
 
+/// What one round stores in the marks.
+pub(super) struct Advance {
+    /// The index and counter of each sound place that was heard.
+    counters: Vec<(usize, u64)>,
+    addresses: Vec<u64>,
+    step: Step,
+}
+
+enum Step {
+    /// The new counter of each of those places.
+    Counter(u64),
+    /// The new count of their pair.
+    Pair(u64),
+}
+
+impl Advance {
+    /// A round that raises the counters of the sound places among `all`.
+    pub fn of_counters(all: &[Marks]) -> Self {
+        Self::new(all, Step::Counter(last_round(all) + 1))
+    }
+
+    /// A round between two places, if both are sound.
+    pub fn of_pair(pair @ [one, other]: &[Marks; 2]) -> Option<Self> {
+        let count = |marks: &Marks, with: &Marks| marks.pair_count(with.place().index());
+        Some(Self::new(pair, Step::Pair(count(one, other)?.min(count(other, one)?) + 1)))
+    }
+
+    fn new(heard: &[Marks], step: Step) -> Self {
+        let sound = Vec::from_iter(heard.iter().filter_map(|it| Some((it.place(), it.counter()?))));
+        let counters = sound.iter().map(|(place, counter)| (place.index(), *counter)).collect();
+        let addresses =
+            sound.iter().filter_map(|(place, _)| place.bucket().address_hash()).collect();
+        Self { counters, addresses, step }
+    }
+
+    pub fn includes(&self, place: &Place) -> bool {
+        self.counters.iter().any(|(index, _)| *index == place.index())
+    }
+
+    pub fn changes(&self, place: &Place, mark: &Mark) -> bool {
+        let mut new = mark.clone();
+        self.apply(place, &mut new);
+        new != *mark
+    }
+
+    /// Changes a `mark` of `place`, unless that has gone back.
+    pub fn apply(&self, place: &Place, mark: &mut Mark) {
+        if !place.is_sound(mark) {
+            return;
+        }
+        self.addresses.iter().for_each(|&it| mark.note_address(it));
+        for &(index, counter) in &self.counters {
+            mark.raise(index, counter);
+            match self.step {
+                Step::Counter(round) if index == place.index() => mark.raise(index, round),
+                Step::Pair(count) if index != place.index() => mark.raise_pair_count(index, count),
+                Step::Counter(_) | Step::Pair(_) => {}
+            }
+        }
+    }
+}
+
 /// One round, in those of `all` that are sound.
 pub(super) async fn raise_counters(all: &[Marks]) -> Result<()> {
-    let sound = all.iter().filter_map(|it| Some((it.place(), it.counter()?)));
-    let (sound, round) = (Vec::from_iter(sound), last_round(all) + 1);
-    let raise = async |&(place, _): &(&Place, u64)| {
-        let change = |mark: &mut Mark| {
-            if place.is_sound(mark) {
-                for (other, counter) in &sound {
-                    mark.raise(other.index(), *counter);
-                    other.bucket().address_hash().into_iter().for_each(|it| mark.note_address(it));
-                }
-                mark.raise(place.index(), round);
-            }
-        };
+    let advance = Advance::of_counters(all);
+    let raise = async |place: &Place| {
         let late = || Error::Unreachable(format!("{} is slow to take a write", place.name()));
-        timeout(2 * DOWN_AFTER, place.update_mark(change)).await.map_err(|_| late())?.map(drop)
+        let update = place.update_mark(|mark| advance.apply(place, mark));
+        timeout(2 * DOWN_AFTER, update).await.map_err(|_| late())?.map(drop)
     };
-    join_all(Vec::from_iter(sound.iter().map(raise))).await.into_iter().collect()
+    let sound = all.iter().map(Marks::place).filter(|it| advance.includes(it));
+    join_all(Vec::from_iter(sound.map(raise))).await.into_iter().collect()
 }
 
 pub(super) fn last_round(all: &[Marks]) -> u64 {
-    all.iter().flat_map(Marks::intact).flat_map(|it| &it.counters).copied().max().unwrap_or(0)
+    all.iter().flat_map(Marks::intact).map(Mark::last_round).max().unwrap_or(0)
 }

@@ -4,13 +4,10 @@
 //! If all places say so, one of them may have forgotten. If only a majority does, the place that is left
 //! out may be the last that has it. So each of the majority must pass a check that follows its answer.
 
-use futures::future::{OptionFuture, pending};
+use futures::future::pending;
 use tidemark_bucket::format::Writer;
 use tidemark_bucket::{Error, Result};
-use tokio::sync::Notify;
-use tokio::time::{Instant, sleep_until};
 
-use super::place::DOWN_AFTER;
 use super::{Answers, Kind, Place, Quorum, Subset};
 
 /// What a caller will do with an absence. That decides when a place may be left out.
@@ -23,7 +20,7 @@ pub enum Purpose {
     Glance,
     /// It cannot wait for a slow place, and a later request will hear that. Any silent one is left out.
     Observe,
-    /// It acts on the absence. Only a place that is *down* is left out, since a slow one may have what
+    /// It acts on the absence. Only a place that is [down](super::outage) is left out, since a slow one may have what
     /// another has forgotten without a trace.
     Decide,
     /// It also ends the log or term of this writer, which is first fenced in the other places.
@@ -43,7 +40,6 @@ impl Quorum {
         T: Send + 'static,
         F: Future<Output = Result<T>> + Send + 'static,
     {
-        let began = Instant::now();
         let (mut answers, mut rest) =
             self.ask_with_rest(kind, Subset::ALL, &request, &suffice).await?;
         let Some(index) = answers.unheard().filter(|_| !suffice(&answers)) else {
@@ -51,25 +47,13 @@ impl Quorum {
             return Ok(answers);
         };
         let (last, heard) = (&self.places()[index], answers.heard());
-        let is_awaited =
-            !matches!(purpose, Purpose::Observe | Purpose::Glance) && !last.is_down(kind);
-        if is_awaited {
-            rest.ask(last, &request);
-        }
-        let failure = Notify::new();
+        let is_awaited = !matches!(purpose, Purpose::Observe | Purpose::Glance);
         let last_answer = async {
-            if let Some(Ok(answer)) = rest.answer().await {
+            if is_awaited && let Some(answer) = rest.answer_unless_down(last, &request).await {
                 return answer;
             }
-            failure.notify_one();
-            pending().await
-        };
-        let is_down = async {
-            tokio::select! {
-                biased;
-                () = failure.notified() => {}
-                () = until_down(last, kind, began) => {}
-            }
+            let Some(Ok(answer)) = rest.answer().await else { return pending().await };
+            answer
         };
         let is_confirmed = async {
             match purpose {
@@ -79,14 +63,18 @@ impl Quorum {
             }
             self.confirm_sound(heard).await
         };
-        let is_left_out = async {
-            futures::join!(is_confirmed, OptionFuture::from(is_awaited.then_some(is_down))).0
-        };
-        let outcome = tokio::select! {
+        let mut outcome = tokio::select! {
             biased;
-            answer = last_answer => Ok(Some(answer)),
-            confirmed = Box::pin(is_left_out) => confirmed.map(|()| None),
+            answer = Box::pin(last_answer) => Ok(Some(answer)),
+            confirmed = Box::pin(is_confirmed) => confirmed.map(|()| None),
         };
+        // The place may be down only now, or have returned during the checks.
+        if is_awaited
+            && !matches!(outcome, Ok(Some(_)))
+            && let Some(answer) = Box::pin(rest.answer_unless_down(last, &request)).await
+        {
+            outcome = Ok(Some(answer));
+        }
         match outcome {
             Ok(Some(answer)) => answers.replace(index, answer),
             Ok(None) => {}
@@ -107,17 +95,4 @@ fn cannot_do_without(place: &Place, why: Error) -> Error {
         "{why}, and {name} does not answer; if {name} is lost for good, run \
          `tidemark repair --accept-loss`"
     ))
-}
-
-/// Returns once `place` counts as down, for a request of this `kind` that `began` at that time.
-async fn until_down(place: &Place, kind: Kind, began: Instant) {
-    // A pause of this process must not use up the wait.
-    let limit = (began + DOWN_AFTER).max(Instant::now() + DOWN_AFTER / 4);
-    loop {
-        let down_at = place.down_at(kind).map_or(limit, |at| at.min(limit));
-        if down_at <= Instant::now() {
-            return;
-        }
-        sleep_until(down_at).await;
-    }
 }

@@ -116,9 +116,9 @@ async fn a_place_that_has_lost_one_mark_or_both_is_replaced_and_never_counts_in_
     for lost in [1, 2] {
         let database = Database::new().await;
         let (old, mut nonce) = (database.connect(), Nonce(7));
-        assert_eq!(old.keep_continuity().await.unwrap(), Upkeep::Done);
+        assert_eq!(old.look_after_places().await.unwrap(), Upkeep::Done);
         database.direct(0).delete(&old.mark_key().with_twin()[..lost]).await.unwrap();
-        assert_eq!(old.keep_continuity().await.unwrap(), Upkeep::NeedsReplacement);
+        assert_eq!(old.look_after_places().await.unwrap(), Upkeep::NeedsReplacement);
         assert_eq!(old.begin_replacement(&mut nonce).await.unwrap(), Upkeep::HasEndedEpoch);
 
         let published = database.direct(1).published_manifest().await.unwrap().unwrap();

@@ -2,7 +2,8 @@
 //!
 //! Each place has a mark and its twin for each list that it is in. They are created before the list is
 //! first used, and then changed only by compare-and-swap, so nothing brings them back once they are
-//! gone. A place is *sound* while either has a counter above 0 that no other place's record exceeds.
+//! gone. A place is *sound* while either has a counter above 0 that no other place's record exceeds, and
+//! is at most one step behind each other place in the count of their pair.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -93,7 +94,16 @@ impl View {
 
     fn is_sound(&self, mark: &Mark) -> bool {
         // A PUT that created the mark may land again after the place has been emptied.
-        mark.counter(self.index) >= self.record().max(1)
+        mark.counter(self.index) >= self.record().max(1) && self.is_in_step(mark)
+    }
+
+    /// Each count of a pair is raised to one more than the lower of the two.
+    fn is_in_step(&self, mark: &Mark) -> bool {
+        let records = self.records.lock();
+        let is_ahead = |(other, theirs): (&usize, &Arc<Mark>)| {
+            theirs.pair_count(self.index) > mark.pair_count(*other) + 1
+        };
+        !records.iter().any(is_ahead)
     }
 
     fn unsound(&self) -> Error {
@@ -192,7 +202,12 @@ impl Place {
     pub(super) async fn readmit(&self, counter: u64, change: impl Fn(&mut Mark)) -> Result<()> {
         let (view, bucket) = (self.view(), self.bucket().unchecked());
         try_join_all(view.keys().map(|key| view.update(&bucket, key, &change))).await?;
-        let raise = |mark: &mut Mark| mark.raise(view.index, counter);
+        let raise = |mark: &mut Mark| {
+            mark.raise(view.index, counter);
+            for (other, theirs) in view.records.lock().iter() {
+                mark.raise_pair_count(*other, theirs.pair_count(view.index));
+            }
+        };
         view.conclude(view.update(&bucket, view.keys()[1], &raise).await?).map(drop)
     }
 
@@ -234,6 +249,13 @@ impl Marks {
         Ok(Self { place, objects })
     }
 
+    /// What this process last read or stored in `place`.
+    pub fn last_seen(place: Place) -> Self {
+        let view = place.view();
+        let objects = view.keys().map(|key| view.last_seen.lock().get(&key).cloned()).into();
+        Self { place, objects }
+    }
+
     /// Makes the place's client act on these marks. The other places' should have been read by now.
     pub fn conclude(&self) {
         self.place.view().conclude(self.counter()).ok();
@@ -254,6 +276,11 @@ impl Marks {
     /// The counter that the place keeps whichever object it loses, unless it is unsound.
     pub fn counter(&self) -> Option<u64> {
         self.sound().map(|it| it.counter(self.place.index())).min()
+    }
+
+    /// Likewise its count of the pair with the place at `other`.
+    pub fn pair_count(&self, other: usize) -> Option<u64> {
+        self.sound().map(|it| it.pair_count(other)).min()
     }
 
     pub fn is_sound(&self) -> bool {

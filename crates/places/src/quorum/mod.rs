@@ -8,10 +8,12 @@
 //!
 //! - `place` is one place, and whether it is silent.
 //! - `clients` makes the quorum of each list of places that the process meets.
-//! - `lateness` says how long the last place may take.
-//! - `ask` sends one request to the places, and waits as Q2 says. All the rest is built on it.
+//! - `lateness` says how long the last place may take, and `outage` when it is down.
+//! - `ask` sends one request to the places, and waits as Q2 says. All the rest is built on it. `round`
+//!   follows those requests, and tells each place's detectors what has become of them.
 //! - `decide` says when the answers of two places may show an absence.
-//! - `marks` says whether a place is sound, and `continuity` keeps the counters that show it.
+//! - `marks` says whether a place is sound, `continuity` has the counters that show it, and `keeper`
+//!   raises them.
 //! - `replace` replaces a place that is not, and `refill` is what an operator can do instead.
 //! - `upgrade` gives the places of format 4 their marks.
 //! - `checks` reads the marks, `lease` says for how long that vouches for a place, and `fence` ends
@@ -30,16 +32,19 @@ mod decide;
 mod fence;
 mod files;
 mod gauges;
+mod keeper;
 mod lateness;
 mod lease;
 #[cfg(test)]
 mod mark_tests;
 mod marks;
 mod monitor;
+mod outage;
 mod place;
 mod refill;
 mod register;
 mod replace;
+mod round;
 mod signals;
 mod slots;
 mod spare;
@@ -52,7 +57,7 @@ use std::sync::Arc;
 use tidemark_bucket::format::{Manifest, PlaceList};
 use tidemark_bucket::{Bucket, Env, ObjectKey, Result};
 
-pub use self::ask::{Answers, Rest};
+pub use self::ask::Answers;
 pub(crate) use self::clients::Clients;
 pub use self::continuity::Unfit;
 pub use self::decide::Purpose;
@@ -60,6 +65,7 @@ pub use self::lease::Moment;
 pub use self::place::{Kind, Place};
 pub use self::register::{Promise, Votes};
 pub use self::replace::Upkeep;
+pub use self::round::Rest;
 pub use self::slots::{Filled, Verdict};
 
 /// The places of a quorum, in the order of the manifest's list. Clones share their clients.

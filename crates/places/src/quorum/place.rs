@@ -17,25 +17,22 @@ use super::checks::Checks;
 use super::fence::Fencing;
 use super::lateness::Transfer;
 use super::marks::View;
+use super::outage::Outages;
 use crate::silence::Silence;
 use crate::spill::{Spill, SpillRate};
 
 /// A silence ends by itself after this long, unless a trial has failed meanwhile.
 const SILENCE_TTL: Duration = Duration::from_secs(3);
-/// A place that answers within this time is only slow, and every decision waits for it.
-pub(super) const DOWN_AFTER: Duration = Duration::from_millis(2500);
-/// A place that is down, and has not been heard since, is not waited for again for this long.
-const DOWN_TTL: Duration = Duration::from_secs(15);
 const TRIAL_INTERVAL: Duration = Duration::from_millis(250);
 /// A silent place gets no trial while this many requests of that kind are unanswered.
 const MAX_TRIALS_IN_FLIGHT: usize = 8;
 /// The same limit for a place that is only late. A write to it also waits for a check, so this allows for
-/// 20 a second at round trips of up to [`DOWN_AFTER`].
+/// 20 a second at round trips of up to [`DOWN_AFTER`](super::outage::DOWN_AFTER).
 const MAX_LATE_IN_FLIGHT: usize = 128;
 /// The round trip that is assumed for a place that has never answered.
 const UNKNOWN_DISTANCE: Duration = Duration::from_millis(300);
 /// No region is farther away. A place that has never answered sooner is slow, and may be late.
-const MAX_DISTANCE: Duration = Duration::from_millis(500);
+pub(super) const MAX_DISTANCE: Duration = Duration::from_millis(500);
 
 /// The kinds of request, for each of which silence is judged apart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,9 +57,9 @@ pub enum Kind {
 }
 
 impl Kind {
-    const COUNT: usize = Self::Delete as usize + 1;
+    pub(super) const COUNT: usize = Self::Delete as usize + 1;
     /// A read of a file gets too little time to show that a place is down.
-    const GETS: [Self; 3] = [Self::SegmentRead, Self::TideRead, Self::Read];
+    pub(super) const GETS: [Self; 3] = [Self::SegmentRead, Self::TideRead, Self::Read];
 
     /// Whether what follows from the answers cannot be undone. Such a request goes to a silent place
     /// too, and waits for as long as that usually takes, since the silence may be over.
@@ -106,6 +103,7 @@ pub struct Place {
 struct Shared {
     name: String,
     kinds: Mutex<[KindState; Kind::COUNT]>,
+    outages: Outages,
     spill: Mutex<Spill>,
 }
 
@@ -113,12 +111,6 @@ struct Shared {
 struct KindState {
     /// The last request that failed or was late, unless a timely answer has come since.
     failure: Option<Failure>,
-    /// When the first of these failures was sent, unless a slow answer has come since.
-    unanswered_since: Option<Instant>,
-    /// When the last answer came that was timely, or only slow.
-    heard: Option<Instant>,
-    /// When the last answer came that was only slow.
-    slow_answer: Option<Instant>,
     /// Counts the failures of reads of files.
     rounds: Silence,
     last_trial: Option<Instant>,
@@ -129,12 +121,6 @@ struct KindState {
 impl KindState {
     fn has_failed_lately(&self) -> bool {
         self.failure.is_some_and(|it| it.noted.elapsed() < SILENCE_TTL)
-    }
-
-    /// Whether the last failure still counts, if the place was last `heard` at that time.
-    fn is_failing(&self, heard: Option<Instant>) -> bool {
-        let is_last = |it: Failure| it.noted.elapsed() < DOWN_TTL && heard < Some(it.noted);
-        self.has_failed_lately() || self.failure.is_some_and(is_last)
     }
 
     fn is_trial_due(&self) -> bool {
@@ -152,8 +138,8 @@ struct Failure {
 impl Place {
     pub(super) fn new(index: usize, name: &str, bucket: Bucket, view: Arc<View>) -> Self {
         bucket.widen_for_quorum();
-        let (kinds, spill) = Default::default();
-        let shared = Shared { name: name.into(), kinds, spill };
+        let (kinds, outages, spill) = Default::default();
+        let shared = Shared { name: name.into(), kinds, outages, spill };
         Self { index, bucket, shared: Arc::new(shared), view, transfer: None }
     }
 
@@ -203,32 +189,13 @@ impl Place {
             || Kind::GETS.into_iter().filter_map(failure).any(|it| last_answer() < Some(it.sent))
     }
 
-    /// When the place counts as down for this `kind` of request, unless it answers before. A place
-    /// that answers no GET is down for every kind.
-    pub(super) fn down_at(&self, kind: Kind) -> Option<Instant> {
-        let kinds = self.shared.kinds.lock();
-        let states = Kind::GETS.into_iter().chain([kind]).map(|it| &kinds[it as usize]);
-        let heard = kinds.iter().filter_map(|it| it.heard).max();
-        let failing = states.filter(|it| it.is_failing(heard));
-        failing.filter_map(|it| it.unanswered_since).min().map(|since| since + DOWN_AFTER)
-    }
-
-    /// Whether that time has come.
-    pub(super) fn is_down(&self, kind: Kind) -> bool {
-        self.down_at(kind).is_some_and(|at| at <= Instant::now())
-    }
-
-    /// Notes an answer that came late, and within [`DOWN_AFTER`].
+    /// Notes an answer that came late, and before it was overdue. The place stays silent.
     pub(super) fn note_slow_answer(&self, kind: Kind) {
-        let state = &mut self.shared.kinds.lock()[kind as usize];
-        (state.unanswered_since, state.heard) = (None, Some(Instant::now()));
-        state.slow_answer = state.heard;
+        self.outages().note_answer(kind);
     }
 
-    /// Whether the place has just given a late answer, so that decisions go on waiting for it (rule Q2c).
-    pub fn is_slow(&self) -> bool {
-        let kinds = self.shared.kinds.lock();
-        kinds.iter().filter_map(|it| it.slow_answer).any(|at| at.elapsed() < DOWN_AFTER)
+    pub(super) fn outages(&self) -> &Outages {
+        &self.shared.outages
     }
 
     /// Whether the place is silent for this `kind` of write, but goes on answering writes, and shows no
@@ -264,9 +231,9 @@ impl Place {
 
     /// Notes a timely answer, even one that says "no such object".
     pub fn note_answer(&self, kind: Kind) {
+        self.outages().note_answer(kind);
         let state = &mut self.shared.kinds.lock()[kind as usize];
         state.rounds.on_answer();
-        state.heard = Some(Instant::now());
         if state.failure.take().is_some() {
             tracing::debug!(place = self.name(), ?kind, "a place answers again");
         }
@@ -279,12 +246,8 @@ impl Place {
             return;
         }
         let failure = Failure { sent, noted: Instant::now() };
-        let mut kinds = self.shared.kinds.lock();
-        let heard = kinds.iter().filter_map(|it| it.heard).max();
-        let state = &mut kinds[kind as usize];
+        let state = &mut self.shared.kinds.lock()[kind as usize];
         state.rounds.on_failure(sent, failure.noted);
-        let earlier = state.unanswered_since.filter(|_| state.is_failing(heard));
-        state.unanswered_since = earlier.or(Some(sent));
         // A busy process often gets a file sooner from its hedge.
         let counts = kind != Kind::FileRead || state.rounds.is_silent();
         if counts && state.failure.replace(failure).is_none() {
@@ -320,7 +283,7 @@ impl Place {
 
     /// The value to give to one request, and what that request reports.
     pub(super) fn for_one_request(&self) -> (Self, Arc<Transfer>) {
-        let transfer = Arc::<Transfer>::default();
+        let transfer = Arc::new(Transfer::new());
         (Self { transfer: Some(transfer.clone()), ..self.clone() }, transfer)
     }
 

@@ -8,14 +8,13 @@ use futures::future::try_join_all;
 use tidemark_bucket::format::{Manifest, PlaceInfo};
 use tidemark_bucket::{Error, Nonce, Result};
 
-use super::continuity::raise_counters;
 use super::marks::Marks;
 use super::{Quorum, Subset};
 
-/// The outcome of one round of the compactor.
+/// The outcome of one look of the compactor at the marks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Upkeep {
-    /// The next round follows as usual.
+    /// There is nothing to do.
     Done,
     /// A place has lost a mark, and [can be replaced](Quorum::begin_replacement).
     NeedsReplacement,
@@ -24,19 +23,18 @@ pub enum Upkeep {
 }
 
 impl Quorum {
-    /// Raises the counters, or ends a replacement that the snapshot covers.
-    pub async fn keep_continuity(&self) -> Result<Upkeep> {
+    /// Looks for a place that has lost a mark, or ends a replacement that the snapshot covers.
+    pub async fn look_after_places(&self) -> Result<Upkeep> {
         let known = self.known_manifest()?;
         if known.places.is_replacing() && known.covers_move() {
             return self.end_replacement().await;
         }
-        // Any place may be the only one whose record shows a rollback, so all must answer.
+        // A replacement needs every place.
         let all = self.read_marks(Subset::ALL).await?;
-        let raised = raise_counters(&all).await.map(|()| Upkeep::Done);
         if known.places.is_moving() || all.iter().all(Marks::is_whole) {
-            return raised;
+            return Ok(Upkeep::Done);
         }
-        // A slow read may be older than a rival's rounds. These follow every record that is known.
+        // A slow read may be older than the last rounds. These follow every record that is known.
         let all = self.read_marks(Subset::ALL).await?;
         if let Some(astray) = all.iter().find(|it| !it.is_sound() && !it.has_known_address(&all)) {
             let name = astray.place().name();
@@ -46,7 +44,7 @@ impl Quorum {
                 PlaceInfo::variable_prefix(name)
             )));
         }
-        if all.iter().all(Marks::is_whole) { raised } else { Ok(Upkeep::NeedsReplacement) }
+        Ok(if all.iter().all(Marks::is_whole) { Upkeep::Done } else { Upkeep::NeedsReplacement })
     }
 
     /// Begins a move to the same buckets, unless someone else's swap comes first. All must answer.

@@ -1,4 +1,4 @@
-//! Keeping the marks of a quorum's places during an epoch (rules Q27 and Q28 in `docs/protocol.md`).
+//! Replacing a place of a quorum that has lost its marks, during an epoch (rule Q28 in `docs/protocol.md`).
 
 use std::time::Duration;
 
@@ -8,11 +8,10 @@ use tidemark_places::{Quorum, Upkeep};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-/// A place that is rolled back by less than twice this may not be seen to have gone back.
-const ROUND_INTERVAL: Duration = Duration::from_secs(2);
+const LOOK_INTERVAL: Duration = Duration::from_secs(2);
 
-/// Raises the counters, until this has begun or ended the replacement of a place. That ends the epoch.
-pub(super) async fn keep_marks(quorum: Quorum, progress: watch::Receiver<Progress>) {
+/// Looks at the marks, until this has begun or ended the replacement of a place. That ends the epoch.
+pub(super) async fn replace_unsound_places(quorum: Quorum, progress: watch::Receiver<Progress>) {
     let last_tide = || progress.borrow().header.id();
     let (mut before, mut has_warned) = (last_tide(), false);
     let mut nonce = Nonce(quorum.env().random());
@@ -21,19 +20,19 @@ pub(super) async fn keep_marks(quorum: Quorum, progress: watch::Receiver<Progres
         let now = last_tide();
         let is_calm = now.term == before.term && now.tide > before.tide;
         before = now;
-        let round = match quorum.keep_continuity().await {
+        let outcome = match quorum.look_after_places().await {
             Ok(Upkeep::NeedsReplacement) if is_calm => quorum.begin_replacement(&mut nonce).await,
-            round => round,
+            outcome => outcome,
         };
-        match round {
+        match outcome {
             Ok(Upkeep::HasEndedEpoch) => return,
             Ok(_) => has_warned = false,
             Err(error @ Error::Misconfigured(_)) if !has_warned => {
-                tracing::warn!(%error, "cannot keep the marks of the places");
+                tracing::warn!(%error, "cannot replace a place");
                 has_warned = true;
             }
-            Err(error) => tracing::debug!(%error, "some place has missed a round of the marks"),
+            Err(error) => tracing::debug!(%error, "cannot look at the marks of every place"),
         }
-        sleep(ROUND_INTERVAL).await;
+        sleep(LOOK_INTERVAL).await;
     }
 }
