@@ -5,14 +5,16 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use futures::{TryStreamExt, stream};
-use tidemark_bucket::format::{RecentDeletes, RestorePlan, Run, Tide, TideHeader};
+use tidemark_bucket::format::{Clocks, RecentDeletes, RestorePlan, Run, Tide, TideHeader};
 use tidemark_bucket::sst::TideInterval;
+use tidemark_crdt::ElementRange;
 use tidemark_lsm::{CompactionOptions, Tree};
 use tidemark_places::Places;
 
 use crate::history::Moment;
+use crate::history::changes::for_each_block;
 use crate::history::tides::Tides;
-use crate::{Error, Result};
+use crate::{Error, Result, Selection};
 
 /// The limits on one run's input. A fold holds it all in memory, with a decoded block of each tide.
 const MAX_RUN_BYTES: u64 = 128 << 20;
@@ -69,8 +71,23 @@ async fn next_batch((mut source, before): Position) -> Result<Option<(Batch, Pos
         last = tide.header.clone();
         with_rows.extend(tide.rows.is_some().then_some(tide));
     }
+    if let Some(tide) = with_rows.last().filter(|it| it.header.tide == last.tide) {
+        note_writes(tide, &mut Arc::make_mut(&mut last).clocks)?;
+    }
     Ok((last.tide > before.tide)
         .then(|| (Batch { before, tides, with_rows, last: last.clone() }, (source, last))))
+}
+
+/// Raises the latest write of `clocks` to that of `tide`. A named snapshot ends with a tide that no
+/// gatherer has made, whose header does not count its own writes.
+fn note_writes(tide: &Tide, clocks: &mut Clocks) -> Result<()> {
+    for_each_block(tide, &Selection::default(), |sst, block| {
+        for at in 0..block.count() {
+            let row = sst.row(&block.value(at), &ElementRange::ALL)?;
+            clocks.latest_write = clocks.latest_write.max(row.latest_write());
+        }
+        Ok(())
+    })
 }
 
 async fn fold_run(

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use futures::{StreamExt, TryStreamExt, stream};
-use tidemark_bucket::format::{File, Manifest, PlaceInfo, RestorePlan, TideHeader};
+use tidemark_bucket::format::{Clocks, File, Manifest, PlaceInfo, RestorePlan, TideHeader};
 use tidemark_bucket::{Bucket, Error as BucketError, Nonce, ObjectKey, Prefix};
 use tidemark_crdt::{TideNo, VersionVector};
 use tidemark_places::Places;
@@ -235,6 +235,8 @@ fn first_manifest(folded: &Manifest, original: &Manifest, target: &Bucket) -> Ma
         vector: VersionVector { next_log: last.vector.next_log, logs: Default::default() },
         keys: last.keys,
         open_from: last.open_from,
+        // The rows keep their stamps, and every new write must come after those.
+        clocks: Clocks { latest_write: last.clocks.latest_write, ..Clocks::default() },
         ..TideHeader::first(term)
     });
     // It is no place for an import, which would delete these files.
