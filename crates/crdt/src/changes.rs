@@ -118,14 +118,43 @@ impl RowChanges {
         (made, lost)
     }
 
-    /// Adds each further register of `asked` that differs between the rows `before` and `after`. A write
-    /// that asks for nothing new can still replace a higher rank, and so uncover another value.
-    pub fn note_uncovered(&mut self, asked: &Self, before: &Row, after: &Row) {
+    /// Adds whatever else it takes to lead from the row `before` to the row `after`. A write that asks
+    /// for nothing new can still take effect, since it may have seen more than an earlier one like it.
+    pub fn complete(&mut self, before: &Row, after: &Row) {
         let before = if self.deleted { &Row::default() } else { before };
-        for field in asked.set.keys().chain(&asked.unset) {
+        let rows = [before, after];
+        for field in
+            BTreeSet::from_iter(rows.iter().flat_map(|it| it.registers.iter()).map(|it| &it.0))
+        {
             let is_noted = self.set.contains_key(field) || self.unset.contains(field);
             if !is_noted && after.shown(field) != before.shown(field) {
                 self.note_register(field, after.shown(field));
+            }
+        }
+        for field in
+            BTreeSet::from_iter(rows.iter().flat_map(|it| it.counters.iter()).map(|it| &it.0))
+        {
+            let is_noted = self.incr.contains_key(field);
+            let old = before.counter(field).filter(|_| !self.unset_counter.contains(field));
+            match after.counter(field) {
+                now if is_noted || now == old => {}
+                Some(now) => {
+                    _ = self.incr.insert(field.clone(), now.wrapping_sub(old.unwrap_or(0)))
+                }
+                None => self.unset_counter.push(field.clone()),
+            }
+        }
+        let pairs = |sets: &BTreeMap<Text, Vec<Text>>| {
+            let all =
+                sets.iter().flat_map(|(field, members)| members.iter().map(move |it| (field, it)));
+            Vec::from_iter(all.map(|(field, member)| (field.clone(), member.clone())))
+        };
+        let noted = BTreeSet::from_iter([&self.add, &self.remove].into_iter().flat_map(pairs));
+        for (row, other, is_added) in [(after, before, true), (before, after, false)] {
+            for pair in pairs(&row.sets.visible(|set| set.value()).collect()) {
+                if !other.has_member(&pair.0, &pair.1) && !noted.contains(&pair) {
+                    self.note_member(&pair.0, &pair.1, is_added);
+                }
             }
         }
     }
@@ -164,8 +193,11 @@ impl RowChanges {
         });
         self.ranks.retain(|field, _| self.set.contains_key(field));
         self.unset.retain(|field| !part.unset.contains(field));
-        self.unset_counter.retain(|field| !part.unset_counter.contains(field));
-        for (field, by) in &part.incr {
+        // As after a delete, what is left of a removed counter is its whole value.
+        self.unset_counter.retain(|field| {
+            !part.unset_counter.contains(field) || self.incr.get(field) != part.incr.get(field)
+        });
+        for (field, by) in part.incr.iter().filter(|it| !self.unset_counter.contains(it.0)) {
             match self.incr.remove(field).unwrap_or(0).wrapping_sub(*by) {
                 0 => {}
                 rest => drop(self.incr.insert(field.clone(), rest)),

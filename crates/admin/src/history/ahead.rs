@@ -58,9 +58,9 @@ impl Ahead {
             }
             let beneath = recent.beneath(&key, &[&part, &sum], self.after).await?;
             let (before, after) = (joined(&beneath, &part), joined(&beneath, &sum));
-            let all = sum.into_changes();
-            let (mut made, lost) = all.clone().without(&part.into_changes()).split(&before, &after);
-            made.note_uncovered(&all, &before, &after);
+            let asked = sum.into_changes().without(&part.into_changes());
+            let (mut made, lost) = asked.split(&before, &after);
+            made.complete(&before, &after);
             if !(made.is_empty() && lost.is_empty()) {
                 rest.push((key, (made, lost)));
             }
