@@ -155,9 +155,12 @@ impl WriteKey {
     }
 
     /// A time clearly after the write's first sending, if the key tells. `BORN` is rounded down, and
-    /// its clock may be a second behind. All the writes of a load have the time of its start.
+    /// its clock may be a second behind. All the writes of a load have the time of its start. A
+    /// [restored](Self::restoring) write is a new one under an old key.
     pub fn sent_by_ms(&self) -> Option<u64> {
-        self.born.filter(|_| !self.is_of_load).map(|born| (born + 2) * 1000)
+        self.born
+            .filter(|_| !self.is_of_load && self.restored.is_none())
+            .map(|born| (born + 2) * 1000)
     }
 
     /// The only log that may store the write without a proposal.

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use tidemark_admin::Store;
 use tidemark_admin::stranded::{self, KeptWrite};
 use tidemark_crdt::LogId;
-use tidemark_replica::{Config, Error, Hold, Replica, RequestOptions};
+use tidemark_replica::{Config, Error, Hold, KeyedAnswer, Pull, Replica, RequestOptions};
 use tokio::time::timeout;
 
 use crate::output::say;
@@ -22,33 +22,58 @@ pub async fn restore_log(store: &Store, url: &str, log: LogId, forget_keys: bool
     let config = Config { name: "repair".into(), hold: Hold::Hot, ..Config::default() };
     let replica = Replica::open(url, data.path(), config).await?;
     timeout(WRITE_TIMEOUT, replica.ready()).await.context("the database takes no writes")?;
-    let restored = kept.restore(store, async |it| send(&replica, it, forget_keys).await).await;
+    // A saved delete that the replica had not seen would overrule a restored write.
+    let (pull, timeout) = (Pull::Strong, WRITE_TIMEOUT);
+    replica.read(&[], &RequestOptions { pull, timeout, ..RequestOptions::default() }).await?;
+    let mut left_out = 0;
+    let restored = kept.restore(store, async |write| {
+        if send(&replica, &write, forget_keys).await? == Sent::Superseded {
+            let row = &write.batch.ops()[0].row;
+            say!("A write to {row:?} is left out, since its key has had another answer.");
+            left_out += 1;
+        }
+        Ok(())
+    });
+    let restored = restored.await;
     replica.shutdown().await;
     restored?;
-    say!("The writes are restored.");
+    match left_out {
+        0 => say!("The writes are restored."),
+        _ => say!("The writes are restored, except for the {left_out} named above."),
+    }
     Ok(())
 }
 
-async fn send(replica: &Replica, write: KeptWrite, forget_keys: bool) -> Result<(), String> {
+/// Why the last copy of a write is no longer needed. Either was read from a receipt in the database.
+#[derive(PartialEq)]
+enum Sent {
+    /// The database has the write.
+    Saved,
+    /// Its client has used the key again, and was told that this write is not saved.
+    Superseded,
+}
+
+async fn send(replica: &Replica, write: &KeptWrite, forget_keys: bool) -> Result<Sent, String> {
     let options = RequestOptions { timeout: WRITE_TIMEOUT, ..RequestOptions::default() };
     let send = async |key| replica.write_keyed(key, write.batch.clone(), false, &options).await;
-    let row = &write.batch.ops()[0].row;
     if let Some(key) = &write.client_key {
-        match send(key).await.result.map_err(|failure| failure.error) {
-            Ok(_) => return Ok(()),
+        let KeyedAnswer { result, replayed } = send(key).await;
+        match result.map_err(|failure| failure.error) {
+            Ok(_) => return Ok(Sent::Saved),
+            Err(Error::KeyReused) => return Ok(Sent::Superseded),
+            Err(Error::NoSuchRow(_) | Error::RowDeleted(_)) if replayed => {
+                return Ok(Sent::Superseded);
+            }
             Err(Error::KeyExpired | Error::KeyInDoubt) if forget_keys => {}
             Err(Error::KeyExpired | Error::KeyInDoubt) => {
                 return Err(format!(
-                    "the database cannot tell whether a write to {row:?} was sent again. Read its \
-                     rows, and add --forget-keys if they lack it"
+                    "the database cannot tell whether a write to {:?} was sent again. Read its \
+                     rows, and add --forget-keys if they lack it",
+                    write.batch.ops()[0].row
                 ));
-            }
-            Err(Error::KeyReused | Error::NoSuchRow(_) | Error::RowDeleted(_)) => {
-                say!("A write to {row:?} is left out, since its key has had another answer.");
-                return Ok(());
             }
             Err(error) => return Err(error.to_string()),
         }
     }
-    send(&write.own_key).await.result.map(drop).map_err(|failure| failure.to_string())
+    send(&write.own_key).await.result.map(|_| Sent::Saved).map_err(|failure| failure.to_string())
 }
