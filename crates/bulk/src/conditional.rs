@@ -11,6 +11,7 @@ pub(crate) const MAX_ATTEMPTS: usize = 12;
 pub(crate) const WRITE_CONCURRENCY: usize = 512;
 
 /// What became of a conditional write.
+#[derive(Clone, Copy)]
 pub(crate) enum Verdict {
     /// It is saved in this tide.
     Saved(TideNo),

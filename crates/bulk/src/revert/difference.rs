@@ -14,6 +14,8 @@ use crate::ops::{self, increments, is_due};
 const DEADLINE_MARGIN_MS: u64 = 15_000;
 /// The most bytes of JSON that one change adds to a row, beside its name and value.
 const ELEMENT_OVERHEAD: usize = 7;
+/// `unset_counter` needs a test. That a set lacks this member is one with which no write conflicts.
+const UNUSED_MEMBER: &str = "tidemark:revert";
 
 /// What a revert does to a row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -87,6 +89,9 @@ pub struct Difference {
     ranks: BTreeMap<Text, Values<Rank>>,
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     counters: BTreeMap<Text, Values<i128>>,
+    /// Those of the counters whose name a register of the live row has too.
+    #[serde(skip)]
+    shadowed: BTreeSet<Text>,
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     sets: BTreeMap<Text, Members>,
     /// The earlier `_expires`, if it is not put back because it has passed.
@@ -115,8 +120,18 @@ struct Members {
 impl Difference {
     /// A difference of which no field is shown.
     pub(super) fn of_row(key: &str, action: Action) -> Self {
-        let (registers, ranks, counters, sets, passed_deadline, why) = Default::default();
-        Self { key: key.into(), action, registers, ranks, counters, sets, passed_deadline, why }
+        let (registers, ranks, counters, shadowed, sets, passed_deadline, why) = Default::default();
+        Self {
+            key: key.into(),
+            action,
+            registers,
+            ranks,
+            counters,
+            shadowed,
+            sets,
+            passed_deadline,
+            why,
+        }
     }
 
     /// How the row `key` differs `now` from `then`, if it does in any field that `options` name.
@@ -195,11 +210,15 @@ impl Difference {
             }
         }
         let counters = pairs(&then.counters, now.map(|it| &it.counters), is_wanted);
+        let counters = BTreeMap::from_iter(counters.filter_map(changed));
+        let has_register =
+            |field: &&Text| now.is_some_and(|it| it.registers.contains_key(field.as_str()));
         let sets = pairs(&then.sets, now.map(|it| &it.sets), is_wanted);
         let difference = Self {
             registers,
             ranks,
-            counters: counters.filter_map(changed).collect(),
+            shadowed: counters.keys().filter(has_register).cloned().collect(),
+            counters,
             sets: sets
                 .filter_map(|(field, then, now)| Some((field, members(then, now)?)))
                 .collect(),
@@ -209,16 +228,35 @@ impl Difference {
         Some(difference)
     }
 
-    /// The conditions that each counter which differs still has the value that was read of `row`.
-    pub(super) fn counter_bounds(&self, row: &RowId) -> impl Iterator<Item = Condition> {
-        self.counters.iter().flat_map(|(field, values)| {
+    /// One write that puts the counters of `row` back, whatever happens to its other fields.
+    ///
+    /// It tests that each still has the value that was read. A bound is false or contended beside a
+    /// register of its name, so such a counter is removed and made again, which is right for any value.
+    pub(super) fn counter_write(
+        &self,
+        row: &RowId,
+    ) -> (Vec<Condition>, impl Iterator<Item = Change>) {
+        let bounded = self.counters.iter().filter(|it| !self.shadowed.contains(it.0));
+        let mut conditions = Vec::from_iter(bounded.flat_map(|(field, values)| {
             let now = values.now.unwrap_or(0);
             [row.at_least(field, now), row.at_most(field, now)]
-        })
+        }));
+        if conditions.is_empty() {
+            conditions.extend(self.shadowed.first().map(|field| row.lacks(field, UNUSED_MEMBER)));
+        }
+        let changes = self.counters.iter().flat_map(|(field, &Values { now, then })| {
+            let is_removed = then.is_none() || self.shadowed.contains(field);
+            let from = now.filter(|_| !is_removed).unwrap_or(0);
+            let removal = is_removed.then(|| Change::UnsetCounter { field: field.clone() });
+            let increments = then.map(|then| increments(field, then.wrapping_sub(from)));
+            removal.into_iter().chain(increments.into_iter().flatten())
+        });
+        (conditions, changes)
     }
 
-    /// The operations that put the row back. Those that take something away come last, so the row
-    /// exists throughout if it takes several writes.
+    /// The operations that put the row back. If they take several writes, only the first follows a read,
+    /// so the increments come first. Those that take something away come last, so the row exists
+    /// throughout.
     pub(super) fn changes(&self) -> impl Iterator<Item = Change> {
         let sets = self.registers.iter().filter_map(|(field, values)| {
             let (now, then) = self.ranks.get(field).map_or((None, None), |it| (it.now, it.then));
@@ -243,7 +281,7 @@ impl Difference {
         let unsets = unsets.map(|(field, _)| Change::Unset { field: field.clone() });
         let delete = (self.action == Action::Delete).then_some(Change::Delete);
         let taken_away = removes.chain(unsets).chain(new_counters).chain(delete);
-        sets.flatten().chain(counts.flatten()).chain(adds).chain(taken_away)
+        counts.flatten().chain(sets.flatten()).chain(adds).chain(taken_away)
     }
 }
 

@@ -4,6 +4,9 @@
 //! has not changed since it was read. If one is false, the command reads again, and compares again. So
 //! neither a pause nor another writer, even another revert, can make a write wrong.
 //!
+//! A row may take several writes. A condition cannot cover the rest of the tide that has the previous
+//! one, so only the first may increment a counter. If more must, the row is read again before each.
+//!
 //! A busy row never meets the second condition. Unless its write deletes new data, it is then split.
 //! The counters are corrected on condition that they have kept their values. The rest is right for any
 //! value of the row, so it is sent with the first condition alone.
@@ -28,7 +31,7 @@ use crate::conditional::{
     MAX_ATTEMPTS, Verdict, WRITE_CONCURRENCY, not_deleted, unchanged, write_if,
 };
 use crate::live::{self, Live, scan};
-use crate::ops::{Ops, changes_counter, encode};
+use crate::ops::{Ops, addend, changes_counter, encode};
 use crate::{Error, Start};
 
 /// A report names this many rows for each action.
@@ -169,30 +172,38 @@ impl<H: History, S: Fn(&Difference) -> io::Result<()>> Revert<'_, H, S> {
         }
         let mut client = self.start.client.resume(&pair.session);
         let row = RowId::new(&self.options.table, &pair.key);
-        let mut conflicts = 0;
-        for _ in 0..MAX_ATTEMPTS {
+        let (mut conflicts, mut shown) = (0, step.difference.clone());
+        let increments = shown.changes().filter(|it| addend(it).is_some());
+        for _ in 0..MAX_ATTEMPTS + Ops::split(&row, increments).len().saturating_sub(1) {
             let can_split = pair.then.is_some() && can_split(&row, &step.difference);
             let allows_changes = can_split && conflicts >= MAX_CONFLICTS;
             let verdict = match allows_changes {
-                true => write_to_busy_row(&mut client, &row, &step).await?,
+                true => Some(write_to_busy_row(&mut client, &row, &step).await?),
                 false => write(&mut client, &row, &step).await?,
             };
             match verdict {
-                Verdict::Saved(_) => return Ok(Some(step.difference)),
-                Verdict::Contended if can_split && !allows_changes => conflicts = MAX_CONFLICTS,
-                Verdict::Contended => break,
-                Verdict::False { tide, .. } if pair.then.is_none() => {
+                None => {}
+                Some(Verdict::Saved(_)) => return Ok(Some(shown)),
+                Some(Verdict::Contended) if can_split && !allows_changes => {
+                    conflicts = MAX_CONFLICTS
+                }
+                Some(Verdict::Contended) => break,
+                Some(Verdict::False { tide, .. }) if pair.then.is_none() => {
                     self.start.reach(tide).await?
                 }
-                Verdict::False { index: 0, tide } if step.deletes_tide.is_some() => {
+                Some(Verdict::False { index: 0, tide }) if step.deletes_tide.is_some() => {
                     self.deletes.reach(tide).await?;
                 }
-                Verdict::False { .. } => conflicts += 1,
+                Some(Verdict::False { .. }) => conflicts += 1,
             }
             (pair.now, pair.tide) = live::get(&mut client, &row).await?;
-            let Some(next) = self.compare(&pair) else { return Ok(None) };
-            if next.difference != step.difference {
+            let Some(next) = self.compare(&pair) else {
+                return Ok(verdict.is_none().then_some(shown));
+            };
+            let is_own_progress = verdict.is_none() && next.difference.action == Action::Revert;
+            if !is_own_progress && next.difference != step.difference {
                 show(&next.difference)?;
+                shown = next.difference.clone();
             }
             step = next;
         }
@@ -202,24 +213,29 @@ impl<H: History, S: Fn(&Difference) -> io::Result<()>> Revert<'_, H, S> {
 }
 
 /// Makes the changes of `step`, if there are any. Each write but the first is tied to the one before.
-async fn write(client: &mut Client, row: &RowId, step: &Step) -> Result<Verdict, Error> {
+/// Returns no verdict if it has made some, and the row must be read again for the rest.
+async fn write(client: &mut Client, row: &RowId, step: &Step) -> Result<Option<Verdict>, Error> {
     let (mut deletes_tide, mut writes_tide) = (step.deletes_tide, step.writes_tide);
-    for ops in Ops::split(row, step.difference.changes()) {
+    for (number, ops) in Ops::split(row, step.difference.changes()).into_iter().enumerate() {
+        if number > 0 && ops.counts() {
+            return Ok(None);
+        }
         let deletes = deletes_tide.map(|tide| not_deleted(row, tide));
         let conditions = deletes.into_iter().chain([unchanged(row, writes_tide)]).collect();
         match write_if(client, conditions, encode(&ops.rows)).await? {
             // A concurrent delete may be in the same tide.
             Verdict::Saved(tide) => (deletes_tide, writes_tide) = (Some(tide - 1), tide),
-            failed => return Ok(failed),
+            failed => return Ok(Some(failed)),
         }
     }
-    Ok(Verdict::Saved(writes_tide))
+    Ok(Some(Verdict::Saved(writes_tide)))
 }
 
 /// Whether one write can correct all the counters that differ.
 fn can_split(row: &RowId, difference: &Difference) -> bool {
-    difference.counter_bounds(row).count() < limits::CONDITIONS
-        && difference.changes().filter(changes_counter).nth(limits::OPS).is_none()
+    let (conditions, changes) = difference.counter_write(row);
+    conditions.len() < limits::CONDITIONS
+        && Ops::split(row, changes.take(limits::OPS + 1)).len() <= 1
 }
 
 /// As [`write()`], but other writes to the row matter only if they delete it or change those counters.
@@ -229,11 +245,10 @@ async fn write_to_busy_row(
     step: &Step,
 ) -> Result<Verdict, Error> {
     let is_not_deleted = not_deleted(row, step.deletes_tide.unwrap_or(step.writes_tide));
-    let (counts, rest): (Vec<_>, Vec<_>) = step.difference.changes().partition(changes_counter);
-    for ops in [counts, rest].into_iter().flat_map(|it| Ops::split(row, it.into_iter())) {
-        let changes_counters = ops.rows.iter().flat_map(|it| &it.1).any(changes_counter);
-        let bounds = step.difference.counter_bounds(row).filter(|_| changes_counters);
-        let conditions = [is_not_deleted.clone()].into_iter().chain(bounds).collect();
+    let (mut tests, counts) = step.difference.counter_write(row);
+    let rest = step.difference.changes().filter(|it| !changes_counter(it));
+    for ops in Ops::split(row, counts).into_iter().chain(Ops::split(row, rest)) {
+        let conditions = [is_not_deleted.clone()].into_iter().chain(tests.drain(..)).collect();
         match write_if(client, conditions, encode(&ops.rows)).await? {
             Verdict::Saved(_) => {}
             failed => return Ok(failed),
