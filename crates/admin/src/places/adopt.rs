@@ -9,20 +9,21 @@ use futures::future::{join_all, try_join_all};
 use tidemark_bucket::format::{Manifest, PlaceInfo, PlaceList};
 use tidemark_places::{Places, Root, Subset, majority};
 
-use super::Changed;
 use super::examine::{Candidate, check_separate, unfit};
 use super::moves::OVERTAKEN;
+use super::{Changed, fill_all};
 use crate::{Error, Progress, Result};
 
 /// Makes `wanted` a quorum of their own. Each holds a copy of the place of its name in `original`, but
-/// one may be empty. `places` only makes the clients.
+/// one may be empty, and is then filled, unless they have an earlier format, which is returned.
+/// `places` only makes the clients.
 #[crate::boxed]
 pub async fn adopt_copies(
     places: &Places,
     original: &PlaceList,
     wanted: &[PlaceInfo],
     progress: &dyn Progress,
-) -> Result<Changed> {
+) -> Result<(Changed, Option<u8>)> {
     progress.begin("testing", None);
     PlaceList::check_quorum(wanted).map_err(Error::BadPlaces)?;
     // Terms and segments name each place by its index.
@@ -62,10 +63,23 @@ pub async fn adopt_copies(
     // Copies that were not made at one instant look like places that have gone back.
     quorum.refill_to_majority().await?;
     quorum.vouch_for_addresses(Subset::ALL).await?;
-    match quorum.recover(&first, change).await? {
-        true => Ok(Changed { before: after.clone(), after }),
-        false => Err(OVERTAKEN),
+    // Format 4 has no marks, which a refill needs.
+    let earlier_format = known.features.earlier_format();
+    let can_fill = earlier_format.is_none();
+    if can_fill {
+        quorum.refill_at_rest().await?;
     }
+    if !quorum.recover(&first, change).await? {
+        return Err(OVERTAKEN);
+    }
+    if can_fill {
+        fill_all(&copies, progress).await?;
+        if let Some(&index) = quorum.unfit_places().await?.keys().next() {
+            let why = "it could not be filled; run `tidemark repair --accept-loss` on the copies";
+            return Err(unfit(&after.quorum[index], why));
+        }
+    }
+    Ok((Changed { before: after.clone(), after }, earlier_format))
 }
 
 /// The newest manifest in the copies `list`.

@@ -25,7 +25,7 @@ use crate::{Error, Result};
 const MAX_CHASES: usize = 2;
 /// Stands for the compactor in a manifest that neither old nor new processes accept. No `--name`
 /// can have a NUL.
-const UPGRADER: &str = "\0upgrade";
+pub(crate) const UPGRADER: &str = "\0upgrade";
 
 /// The database's format, if that is an earlier one. From now on `places` are read even so.
 pub async fn earlier_format(places: &Places) -> Result<Option<u8>> {

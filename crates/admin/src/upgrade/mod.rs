@@ -7,4 +7,5 @@ mod migrate;
 mod old_twins;
 
 pub use self::features::{Job, Outdated, Upgrade, upgrade};
+pub(crate) use self::migrate::UPGRADER;
 pub use self::migrate::{accept_manifest_from_before_upgrade, earlier_format, migrate};

@@ -19,7 +19,7 @@ use super::class::RequestClass;
 use super::copy_listing::PendingListing;
 use super::manifest_copy::{Pointer, Trust};
 use super::twins::SuspectFiles;
-use crate::format::{Manifest, VERSION};
+use crate::format::Manifest;
 use crate::{Bucket, Error, Nonce, ObjectKey, Prefix, Result, Versioned};
 
 /// What a process knows about its database. Clients with separate connections can share it.
@@ -91,14 +91,9 @@ impl Bucket {
                 "this database's places are a quorum, which this command does not support yet";
             return Err(Error::Incompatible(why.into()));
         }
-        match manifest.features.earlier_format() {
-            Some(format) if !self.database.accepts_earlier_formats.load(Ordering::Relaxed) => {
-                Err(Error::Incompatible(format!(
-                    "this database has format {format}, and this version needs format {VERSION}; \
-                     stop its replicas and compactors, and run `tidemark upgrade` with this version"
-                )))
-            }
-            _ => Ok(()),
+        match self.database.accepts_earlier_formats.load(Ordering::Relaxed) {
+            true => Ok(()),
+            false => manifest.features.require_present_format(),
         }
     }
 

@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use serde::{Deserialize, Serialize};
 
+use super::VERSION;
 use crate::{Error, ObjectKey, Result};
 
 static KNOWS_TEST: AtomicBool = AtomicBool::new(false);
@@ -63,6 +64,15 @@ impl Features {
     pub fn earlier_format(self) -> Option<u8> {
         let earlier = if self.contains(Self::FORMAT_4) { 4 } else { 3 };
         (!self.contains(Self::FORMAT_5)).then_some(earlier)
+    }
+
+    /// Fails if a database with these features must be upgraded before it is used.
+    pub fn require_present_format(self) -> Result<()> {
+        let Some(format) = self.earlier_format() else { return Ok(()) };
+        Err(Error::Incompatible(format!(
+            "this database has format {format}, and this version needs format {VERSION}; stop its \
+             replicas and compactors, and run `tidemark upgrade` with this version"
+        )))
     }
 
     /// Whether every feature of `other` is in this set.

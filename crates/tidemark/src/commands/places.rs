@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use tidemark_admin::places::{Changed, MirrorReport, adopt_copies, make_quorum, set};
+use tidemark_admin::upgrade::earlier_format;
 use tidemark_bucket::format::{PlaceInfo, PlaceList};
 use tidemark_bucket::{Bucket, Env};
 use tidemark_places::{Objection, Places};
@@ -89,17 +90,24 @@ impl SetArgs {
             }
         };
         let wanted = &self.places;
-        let changed = match copied_quorum(&objections, wanted) {
+        let is_copy = objections.iter().any(|it| matches!(it, Objection::Unlisted { .. }));
+        let (changed, earlier) = match copied_quorum(&objections, wanted) {
             Some(list) => {
                 bar::with_progress(async |bar| adopt_copies(&all, list, wanted, &*bar).await)
                     .await?
             }
             None => {
                 Objection::refuse(objections.iter().filter(|it| it.holds_for(wanted)))?;
-                bar::with_progress(async |bar| set(&all, wanted, &*bar).await).await?
+                // `upgrade` refuses a copy until that has its own places, so it may have any format.
+                let is_copy_of_home = is_copy && all.quorum().is_none();
+                let earlier = if is_copy_of_home { earlier_format(&all).await? } else { None };
+                (bar::with_progress(async |bar| set(&all, wanted, &*bar).await).await?, earlier)
             }
         };
-        report(&changed, objections.iter().any(|it| matches!(it, Objection::Unlisted { .. })));
+        match earlier {
+            Some(format) => report_earlier_format(&changed.after, format),
+            None => report(&changed, is_copy),
+        }
         Ok(())
     }
 }
@@ -169,6 +177,15 @@ pub(super) async fn check_mirrors(home: &Bucket, restore: bool) {
                  copies them again, and gives nothing up for that."
             );
         }
+    }
+}
+
+fn report_earlier_format(places: &PlaceList, format: u8) {
+    let list = Vec::from_iter(places.iter().map(PlaceInfo::to_string)).join(",");
+    say!("The copy has its own places, and still has format {format}. Before you use it, run:");
+    say!("  tidemark upgrade --bucket {list}");
+    if places.is_quorum() {
+        say!("If one place is empty, then fill it with `tidemark repair --accept-loss`.");
     }
 }
 

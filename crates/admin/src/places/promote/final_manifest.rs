@@ -16,11 +16,18 @@ use crate::{Error, Result};
 
 /// Fails unless the database of `manifest` can move to `target`.
 pub(super) fn check_is_mirror(manifest: &Manifest, target: &Target<'_>) -> Result<()> {
+    manifest.features.require_present_format()?;
     match &manifest.places {
         list if list.is_quorum() => Err(unfit(target.place, "the places have become a quorum")),
         list if list.mirrors.contains(target.place) => Ok(()),
         _ => Err(unfit(target.place, "it is no longer a mirror")),
     }
+}
+
+/// Fails if an earlier version has begun the move to `next`. Its processes could not read what this
+/// one stores.
+fn check_may_go_on(next: &Manifest) -> Result<()> {
+    next.features.earlier_format().map_or(Ok(()), |_| Err(Error::NeedsOldMove))
 }
 
 /// Stops the database at `old`, unless that has been done. Returns the new home's first manifest.
@@ -34,6 +41,7 @@ pub(super) async fn freeze(
             let is_ours = |it: &&Manifest| it.places.home.as_ref() == Some(target.place);
             let next = last.value.snapshot.as_ref().filter(is_ours);
             let next = next.ok_or_else(|| unfit(old, last.value.not_the_home()))?;
+            check_may_go_on(next)?;
             return Ok(Manifest { compactor: String::new(), ..next.clone() });
         }
         let found =
@@ -76,6 +84,7 @@ pub(super) async fn check_undo(
     next: &Manifest,
     accept_loss: bool,
 ) -> Result<Promoted> {
+    check_may_go_on(next)?;
     let read = async |place: &PlaceInfo| {
         let bucket = places.connect(place).ok()?;
         let root = async {

@@ -19,6 +19,7 @@ use super::files::{copy_missing, put_slot, sizes_in};
 use super::{COPY_CONCURRENCY, Consent, MAX_ATTEMPTS, Promoted, Salvage, TOO_SLOW, Target};
 use crate::import::traces::{MissedImport, missed_import};
 use crate::places::examine::unfit;
+use crate::upgrade::UPGRADER;
 use crate::{Progress, Result};
 
 /// An intact tide from a mirror, which may not have counted.
@@ -49,6 +50,13 @@ pub(super) async fn promote(
         unfit(target.place, format!("{why}, and no place that is left has a whole snapshot"))
     })?;
     let found = read_tides(survivors, &base.header).await?;
+    // The mirrors' snapshot may be older than an upgrade, which has locked the old program out.
+    let is_upgraded = base.compactor == UPGRADER
+        || found.iter().any(|(header, _)| header.gatherer.program.understands.earlier_format().is_none());
+    if let Some(format) = base.features.earlier_format().filter(|_| !is_upgraded) {
+        let advice = "promote it with the old program, and upgrade it afterwards";
+        return Err(unfit(target.place, format!("{why}, and it has format {format}; {advice}")));
+    }
     let lack = match missed_import(base, found.iter().map(|(header, _)| &**header)) {
         MissedImport::Yes => Some("no place that is left has all the rows that were imported"),
         MissedImport::Maybe if !consent.began_empty => Some(

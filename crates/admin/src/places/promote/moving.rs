@@ -43,7 +43,8 @@ impl Promotion<'_> {
         let to = &target.bucket.for_database(self.database);
         for _ in 0..MAX_COPY_ROUNDS {
             let Root::Home(manifest) = Root::read(home).await? else { break };
-            match check_can_move(&places.connect(old)?, &manifest, target).await {
+            check_is_mirror(&manifest, target)?;
+            match check_can_move(&places.connect(old)?).await {
                 // Another command has stored the final manifest meanwhile.
                 Err(Error::Bucket(BucketError::Incompatible(_))) => break,
                 checked => checked?,
@@ -202,8 +203,7 @@ async fn may_have_lost_writes(
 }
 
 /// Fails if the database has damage that only `repair` at the old home can get past.
-async fn check_can_move(home: &Bucket, manifest: &Manifest, target: &Target<'_>) -> Result<()> {
-    check_is_mirror(manifest, target)?;
+async fn check_can_move(home: &Bucket) -> Result<()> {
     let walk = Walk::to_end(&home.into(), &mut ()).await?;
     if walk.problem().is_some() || !walk.head.damaged_logs.is_empty() {
         return Err(Error::BadPlaces("the home has damaged objects; run `tidemark repair`".into()));
