@@ -7,6 +7,7 @@ use std::path::Path;
 
 use tidemark_crdt::FieldKind;
 
+use crate::earlier::{self, EarlierEvidence};
 use crate::header::Header;
 use crate::layout::{Field, Layout};
 use crate::numbers::{DecimalMark, Evidence, FileEvidence, may_have_thousands_point};
@@ -64,6 +65,7 @@ impl Csv {
 /// What the first pass has shown.
 struct Survey {
     evidence: Vec<Evidence>,
+    earlier: Vec<EarlierEvidence>,
     /// For each column, the first line with spaces around a cell that has quotes, and one that has none.
     spaced: Vec<[Option<u64>; 2]>,
     /// Whether a space follows each delimiter of each row.
@@ -74,7 +76,8 @@ impl Survey {
     fn of(mut table: Table<impl io::BufRead>, header: &Header) -> io::Result<Self> {
         let count = header.names.len();
         let (evidence, spaced) = (vec![Evidence::default(); count], vec![[None; 2]; count]);
-        let mut survey = Self { evidence, spaced, is_padded: None };
+        let earlier = vec![EarlierEvidence::default(); count];
+        let mut survey = Self { evidence, earlier, spaced, is_padded: None };
         let mut add = |record: &Record<'_>, order: &[usize]| {
             survey.add(record, order);
             Ok(())
@@ -87,6 +90,7 @@ impl Survey {
         self.is_padded = self.is_padded.into_iter().chain(record.is_padded()).min();
         for (index, cell) in record.filled_cells() {
             self.evidence[order[index]].add(record.line, cell.text);
+            self.earlier[order[index]].add(cell.text);
             if cell.text.trim() != cell.text {
                 self.spaced[order[index]][usize::from(!cell.is_quoted)].get_or_insert(record.line);
             }
@@ -113,7 +117,9 @@ impl Survey {
                 FieldKind::Set => Type::Set,
                 FieldKind::Register if layout.key.contains(name) => Type::Key,
                 FieldKind::Register => {
-                    evidence.verdict(name, file, &mut notes)?.map_or(Type::Text, Type::Number)
+                    let earlier = self.earlier[types.len()].verdict(header.delimiter);
+                    let present = evidence.verdict(name, file, &mut notes)?;
+                    layout.reading.choose(present, earlier).map_or(Type::Text, Type::Number)
                 }
             };
             if let Some(line) = quoted.or(plain.filter(|_| !is_padded && kind == Type::Text))
@@ -171,6 +177,7 @@ impl Columns {
                     }
                     json_string(text).into()
                 }
+                Type::Number(_) if self.layout.reading.is_earlier() => earlier::number(text).into(),
                 Type::Number(mark) => {
                     mark.parse(text).expect("the first pass has read this cell").into()
                 }

@@ -4,6 +4,7 @@ use std::borrow::Cow;
 
 use tidemark_crdt::{FieldKind, Invalid, check_name};
 
+use crate::earlier::Reading;
 use crate::names::field_name;
 use crate::{Notes, json_string};
 
@@ -18,6 +19,7 @@ pub struct Layout {
     pub(crate) trusts_quotes: bool,
     pub(crate) header_line: Option<u64>,
     has_noted_escape: bool,
+    pub(crate) reading: Reading,
 }
 
 /// One named value of a record.
@@ -51,6 +53,7 @@ impl Layout {
             trusts_quotes: false,
             header_line: None,
             has_noted_escape: false,
+            reading: Reading::default(),
         };
         for (index, name) in layout.named().enumerate() {
             check_name("field", name)?;
@@ -71,6 +74,10 @@ impl Layout {
     #[must_use]
     pub fn with_header_line(self, header_line: Option<u64>) -> Self {
         Self { header_line, ..self }
+    }
+
+    pub(crate) fn has_counters(&self) -> bool {
+        !self.counters.is_empty()
     }
 
     pub(crate) fn named(&self) -> impl Iterator<Item = &str> {
@@ -139,7 +146,7 @@ impl Layout {
                      separates the key's parts. So are other such values."
                 ));
             }
-            *part = escaped;
+            *part = self.reading.choose(escaped, std::mem::take(part));
         }
         Ok(parts.join("/"))
     }

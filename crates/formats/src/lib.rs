@@ -11,11 +11,13 @@
 //!   the rows, and `csv` gives their cells types, with `numbers` and `sets`.
 //! - `objects` reads one JSON object a line, and `dynamodb` takes the types off an item.
 //! - [`Layout`] says which values are the key, the counters and the sets. `names` makes any name a field's.
+//! - `earlier` reads a file as the program of format 4 did, to finish a load that it began.
 //!
 //! [`ParquetTable`] goes the other way, and a [`Spool`] keeps rows on the disk between two passes.
 
 mod csv;
 mod dynamodb;
+mod earlier;
 mod header;
 mod layout;
 mod names;
@@ -37,6 +39,7 @@ use std::path::Path;
 use flate2::read::MultiGzDecoder;
 
 use self::csv::Csv;
+pub use self::earlier::{EarlierReading, open_for_load};
 pub use self::layout::Layout;
 use self::objects::Objects;
 pub use self::parquet::ParquetTable;

@@ -131,3 +131,26 @@ fn changes(row: RowValue) -> impl Iterator<Item = Change> {
     });
     registers.chain(counters).chain(members)
 }
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    /// These make the keys of receipts that released programs have stored.
+    #[test]
+    fn the_digest_and_the_writes_of_the_same_rows_never_change() {
+        let row = |number: u64| {
+            let text = "x".repeat(if number < 20 { 1 } else { 60_000 });
+            let row = json!({
+                "table": "t", "key": format!("{number:02}"), "registers": {"r": text},
+                "counters": {"n": number + 1}, "sets": {"s": ["b", "a"]},
+            });
+            Ok((number + 1, serde_json::from_str(&row.to_string()).unwrap()))
+        };
+        let checked = check((0..40).rev().map(row), &std::env::temp_dir()).unwrap();
+        let writes = batches(checked.rows.into_rows().unwrap()).map(|it| it.unwrap().rows.len());
+        assert_eq!((checked.digest, Vec::from_iter(writes)), (0, vec![16, 12, 8, 4]));
+    }
+}

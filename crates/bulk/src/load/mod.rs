@@ -14,7 +14,11 @@
 //!
 //! If the write was saved before this run began, the rows may have changed since, and are compared with
 //! the file.
+//!
+//! A write's key has the digest and the write's number, so no release may change either for the same
+//! file. An earlier one made other rows of some files, and [`resume_earlier`] finishes its loads.
 
+mod begun;
 mod file;
 mod first;
 mod missing;
@@ -28,6 +32,7 @@ use tidemark_crdt::TideNo;
 use tokio::sync::Mutex;
 use tokio::task::JoinSet;
 
+pub use self::begun::resume_earlier;
 use self::file::batches;
 pub use self::file::{Checked, check};
 use self::first::write_first;

@@ -14,7 +14,7 @@ use crate::ops::{Ops, is_due};
 use crate::{Error, live};
 
 /// Most of these are of 16 rows, and may wait for a tide.
-const READ_CONCURRENCY: usize = 128;
+pub(super) const READ_CONCURRENCY: usize = 128;
 
 /// Rows that may be written.
 pub struct Surveyed {

@@ -52,7 +52,9 @@ pub(super) async fn promote(
     let found = read_tides(survivors, &base.header).await?;
     // The mirrors' snapshot may be older than an upgrade, which has locked the old program out.
     let is_upgraded = base.compactor == UPGRADER
-        || found.iter().any(|(header, _)| header.gatherer.program.understands.earlier_format().is_none());
+        || found
+            .iter()
+            .any(|(header, _)| header.gatherer.program.understands.earlier_format().is_none());
     if let Some(format) = base.features.earlier_format().filter(|_| !is_upgraded) {
         let advice = "promote it with the old program, and upgrade it afterwards";
         return Err(unfit(target.place, format!("{why}, and it has format {format}; {advice}")));

@@ -1,11 +1,14 @@
 //! `tidemark load`
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Instant, SystemTime};
 
 use anyhow::{Context, Result};
 use indicatif::HumanCount;
-use tidemark_bulk::load::{Existing, Loaded, check, default_window, load, survey};
+use tidemark_bulk::load::{
+    Checked, Existing, Loaded, check, default_window, load, resume_earlier, survey,
+};
+use tidemark_formats::{EarlierReading, open_for_load};
 
 use super::FileFlags;
 use super::rows::rows;
@@ -54,9 +57,9 @@ impl Args {
             None if keep_counters => Existing::Keep,
             None => Existing::Refuse,
         };
-        let (input, size) = file.open(&temp)?;
+        let (input, size, earlier) = file.open_with(&temp, open_for_load)?;
         process::run(4, async {
-            let client = target.bulk_client()?;
+            let mut client = target.bulk_client()?;
             let loaded = bar::with_progress(async |bar| {
                 bar.begin("checking", size);
                 let mut size = 0;
@@ -65,7 +68,18 @@ impl Args {
                     bar.advance(bytes);
                 };
                 let checked = check(rows(input, on_read), &temp);
-                let checked = checked.context("nothing was written")?;
+                let mut checked = checked.context("nothing was written")?;
+                if let Some(earlier) =
+                    earlier_rows(earlier, &temp).context("nothing was written")?
+                    && resume_earlier(&mut client, &mut checked, earlier, existing, &temp)
+                        .await
+                        .context("nothing was written")?
+                {
+                    note!(
+                        "An earlier version began this load, so the file's numbers and keys are \
+                         read as that version read them."
+                    );
+                }
                 let window = match window {
                     Some(window) => window,
                     None => default_window(&client).await,
@@ -83,6 +97,17 @@ impl Args {
             summarize(loaded.await?, existing, began.elapsed().as_secs_f64());
             Ok(())
         })
+    }
+}
+
+/// The rows that an earlier version made of the file, if they are other ones, and it took them.
+fn earlier_rows(earlier: Option<EarlierReading>, temp: &Path) -> Result<Option<Checked>> {
+    let Some(lines) = earlier.map(EarlierReading::open).transpose()?.flatten() else {
+        return Ok(None);
+    };
+    match check(rows(lines, drop), temp) {
+        Err(tidemark_bulk::Error::Input(why)) if !why.is::<std::io::Error>() => Ok(None),
+        checked => Ok(Some(checked?)),
     }
 }
 

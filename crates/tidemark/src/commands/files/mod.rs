@@ -8,7 +8,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
-use tidemark_formats::{Format, Input, Layout, Opened};
+use tidemark_formats::{Format, Input, Layout, Notes, Opened};
 
 use crate::output::note;
 
@@ -63,12 +63,23 @@ enum FormatName {
 impl FileFlags {
     /// The rows as JSON Lines, and the size of those if it is known. A CSV file waits in `temp`.
     pub fn open(&self, temp: &Path) -> Result<(Input, Option<u64>)> {
+        let plain = |input, format: &_, temp: &_, notes| {
+            tidemark_formats::open(input, format, temp, notes).map(|opened| (opened, ()))
+        };
+        self.open_with(temp, plain).map(|(lines, size, ())| (lines, size))
+    }
+
+    /// As [`Self::open`], with a `convert` that has a further result.
+    fn open_with<T>(
+        &self,
+        temp: &Path,
+        convert: impl FnOnce(Input, &Format, &Path, Notes) -> io::Result<(Opened, T)>,
+    ) -> Result<(Input, Option<u64>, T)> {
         let format = self.format()?;
         let opened = open(&self.file).and_then(|(input, size)| {
             let notes = Box::new(|it| note!("{it}"));
-            let Opened { lines, is_unchanged } =
-                tidemark_formats::open(input, &format, temp, notes)?;
-            Ok((lines, size.filter(|_| is_unchanged)))
+            let (Opened { lines, is_unchanged }, more) = convert(input, &format, temp, notes)?;
+            Ok((lines, size.filter(|_| is_unchanged), more))
         });
         opened.with_context(|| format!("cannot read {}", self.file.display()))
     }
