@@ -61,6 +61,24 @@ impl Scope {
         };
         has_tables && other.prefix.starts_with(&self.prefix)
     }
+
+    /// The rows that are in both scopes, if there can be any.
+    pub(crate) fn intersection(&self, other: &Self) -> Option<Self> {
+        let tables = match (&self.tables, &other.tables) {
+            (Some(own), Some(others)) => Some(own & others),
+            (own, others) => own.as_ref().or(others.as_ref()).cloned(),
+        };
+        let (shorter, longer) =
+            ((&self.prefix).min(&other.prefix), (&self.prefix).max(&other.prefix));
+        let has_rows =
+            longer.starts_with(shorter) && tables.as_ref().is_none_or(|it| !it.is_empty());
+        has_rows.then(|| Self { tables, prefix: longer.clone() })
+    }
+
+    /// Whether the prefix ends within a word, so that `acme` also covers `acme2/`.
+    pub(crate) fn lacks_separator(&self) -> bool {
+        self.prefix.ends_with(char::is_alphanumeric)
+    }
 }
 
 #[cfg(test)]
@@ -86,6 +104,8 @@ mod tests {
         };
         for (a, b) in scopes.iter().flat_map(|a| scopes.iter().map(move |b| (a, b))) {
             assert_eq!(a.includes(b), rows(a).is_superset(&rows(b)), "{a:?} and {b:?}");
+            let shared = a.intersection(b).as_ref().map(rows).unwrap_or_default();
+            assert_eq!(shared, &rows(a) & &rows(b), "{a:?} and {b:?}");
         }
     }
 }

@@ -7,14 +7,14 @@ use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use http::HeaderMap;
 use parking_lot::{RwLock, RwLockUpgradableReadGuard};
 use tidemark_api::Code;
 use tidemark_http::{Problem, Role, TokenUsage, bearer};
 use tokio::sync::SetOnce;
 
-use crate::file::{self, Entries, Entry, TokenHash};
+use crate::file::{self, Entries, Entry, Parsed, TokenHash};
 use crate::scope::Scope;
 
 /// What a request may do.
@@ -34,6 +34,7 @@ pub struct Grant {
     pub(crate) is_named: bool,
     has_token: bool,
     withdrawal: Arc<SetOnce<()>>,
+    change: Arc<SetOnce<()>>,
 }
 
 impl Grant {
@@ -43,7 +44,7 @@ impl Grant {
     }
 
     fn new(name: String, role: Role, scope: Scope) -> Self {
-        let (usage, withdrawal) = Default::default();
+        let (usage, withdrawal, change) = Default::default();
         Self {
             id: rand::random(),
             name,
@@ -53,7 +54,39 @@ impl Grant {
             is_named: false,
             has_token: true,
             withdrawal,
+            change,
         }
+    }
+
+    /// The grant of the `entry` on a `line` of the file, for a token that had the `earlier` one.
+    fn following(earlier: Option<&Self>, line: usize, Entry { role, name, scope }: Entry) -> Self {
+        let (is_named, name) = (name.is_some(), name.unwrap_or_else(|| format!("line {line}")));
+        let mut grant = Self { is_named, ..Self::new(name, role, scope) };
+        // Calls under the earlier grant go on, until this one is withdrawn.
+        if let Some(earlier) = earlier.filter(|earlier| grant.includes(earlier)) {
+            (grant.id, grant.usage) = (earlier.id, earlier.usage.clone());
+            grant.withdrawal = earlier.withdrawal.clone();
+            if grant.scope == earlier.scope {
+                grant.change = earlier.change.clone();
+            }
+        }
+        grant
+    }
+
+    /// Ends the calls under this grant that cannot go on under the `next` one of its token.
+    fn end(&self, next: Option<&Self>) {
+        if next.is_none_or(|next| !Arc::ptr_eq(&next.withdrawal, &self.withdrawal)) {
+            self.withdrawal.set(()).ok();
+        }
+        if next.is_none_or(|next| !Arc::ptr_eq(&next.change, &self.change)) {
+            self.change.set(()).ok();
+        }
+    }
+
+    /// The rights that both `entry` and this grant give, if there are any.
+    fn restrict(&self, entry: Entry) -> Option<Entry> {
+        let scope = entry.scope.intersection(&self.scope)?;
+        Some(Entry { role: entry.role.min(self.role), scope, ..entry })
     }
 
     /// Whether the server asks for tokens.
@@ -77,53 +110,68 @@ impl Grant {
         async move { *withdrawal.wait().await }
     }
 
+    /// Waits until the grant is withdrawn, or its token's limits become wider.
+    pub fn changed(&self) -> impl Future<Output = ()> + use<> {
+        let change = self.change.clone();
+        async move { *change.wait().await }
+    }
+
     fn includes(&self, other: &Self) -> bool {
         self.role >= other.role && self.scope.includes(&other.scope)
     }
 }
 
+type Grants = HashMap<TokenHash, Arc<Grant>>;
+
 /// The tokens of a file.
 pub struct Tokens {
     file: PathBuf,
-    grants: RwLock<HashMap<TokenHash, Arc<Grant>>>,
+    is_exposed: bool,
+    grants: RwLock<Grants>,
 }
 
 impl Tokens {
-    /// Reads the token file.
-    pub fn load(file: &Path) -> Result<Self> {
-        let tokens = Self { file: file.into(), grants: RwLock::default() };
+    /// Reads the token file. A server that `is_exposed` to other machines takes no short token. Any
+    /// other may run with no tokens at all.
+    pub fn load(file: &Path, is_exposed: bool) -> Result<Self> {
+        let tokens = Self { file: file.into(), is_exposed, grants: RwLock::default() };
         tokens.reload().map(|()| tokens)
     }
 
-    /// Reads the file again. Even if that fails, only the tokens on its good lines work afterwards,
-    /// so that no mistake can keep a revoked one alive.
+    /// Reads the file again. If it is bad, each token keeps only the rights that it had and that a good
+    /// line gives it. So a mistake can neither keep a revoked token alive, nor remove a limit.
     pub fn reload(&self) -> Result<()> {
-        let (entries, result) = match std::fs::read(&self.file) {
-            Ok(bytes) => file::parse(&String::from_utf8_lossy(&bytes)),
-            Err(error) => (Entries::new(), Err(error.into())),
+        let result = match std::fs::read(&self.file) {
+            Ok(bytes) => self.apply(&String::from_utf8_lossy(&bytes)),
+            Err(error) => {
+                self.apply("").ok();
+                Err(error.into())
+            }
         };
-        self.replace(entries);
         result.with_context(|| format!("cannot use the token file {}", self.file.display()))
     }
 
-    fn replace(&self, entries: Entries) {
+    fn apply(&self, text: &str) -> Result<()> {
+        let Parsed { mut entries, result, unterminated, short_token_line } =
+            file::parse(text, !self.is_exposed);
         let old = self.grants.upgradable_read();
-        let (mut grants, mut withdrawn) = (HashMap::new(), old.clone());
-        for (token, (line, Entry { role, name, scope })) in entries {
-            let (is_named, name) = (name.is_some(), name.unwrap_or_else(|| format!("line {line}")));
-            let mut grant = Grant { is_named, ..Grant::new(name, role, scope) };
-            // Calls under the earlier grant go on, until this one is withdrawn.
-            if let Some(earlier) = old.get(&token).filter(|earlier| grant.includes(earlier)) {
-                (grant.id, grant.usage) = (earlier.id, earlier.usage.clone());
-                grant.withdrawal = earlier.withdrawal.clone();
-                withdrawn.remove(&token);
-            }
-            grants.insert(token, Arc::new(grant));
+        let result =
+            result.and_then(|()| unterminated.map_or(Ok(()), |it| check_last(it, &entries, &old)));
+        if result.is_ok() {
+            warn_of_risks(&entries, short_token_line);
+        } else {
+            let within_old = |(token, (line, entry)): (TokenHash, (usize, Entry))| {
+                Some((token, (line, old.get(&token)?.restrict(entry)?)))
+            };
+            entries = entries.into_iter().filter_map(within_old).collect();
         }
-        std::mem::swap(&mut *RwLockUpgradableReadGuard::upgrade(old), &mut grants);
-        for grant in withdrawn.values() {
-            grant.withdrawal.set(()).expect("only current grants are withdrawn");
-        }
+        let new = entries.into_iter().map(|(token, (line, entry))| {
+            (token, Arc::new(Grant::following(old.get(&token).map(Arc::as_ref), line, entry)))
+        });
+        let new = Grants::from_iter(new);
+        let old = std::mem::replace(&mut *RwLockUpgradableReadGuard::upgrade(old), new.clone());
+        old.iter().for_each(|(token, grant)| grant.end(new.get(token).map(Arc::as_ref)));
+        result
     }
 
     /// The grant of the request's token. Fails unless its role includes the role `needed`.
@@ -157,6 +205,35 @@ impl Tokens {
     }
 }
 
+/// Fails if the last line, which has `token` and no line break, may have lost a limit by being cut off.
+/// Many a whole file lacks that line break, so it is required only where other tokens have limits, or
+/// this one had, and only of a line that gives a new right.
+fn check_last(token: TokenHash, entries: &Entries, old: &Grants) -> Result<()> {
+    let (line, entry) = &entries[&token];
+    let kept = old.get(&token).and_then(|grant| grant.restrict(entry.clone()));
+    let others = entries.iter().filter(|(other, _)| **other != token).map(|(_, (_, it))| &it.scope);
+    let has_limits = others.chain(old.values().map(|grant| &grant.scope)).any(Scope::is_limited);
+    ensure!(
+        !has_limits || kept.as_ref() == Some(entry),
+        "line {line} has no line break, so it may have been cut off before a limit; end it with one"
+    );
+    Ok(())
+}
+
+fn warn_of_risks(entries: &Entries, short_token_line: Option<usize>) {
+    if let Some(line) = short_token_line {
+        tracing::warn!(line, "in the token file, {}", file::short_token_advice());
+    }
+    let open_ended = entries.values().filter(|(_, entry)| entry.scope.lacks_separator());
+    if let Some(line) = open_ended.map(|(line, _)| line).min() {
+        tracing::warn!(
+            line,
+            "in the token file, a prefix ends with no separator, so it also covers longer names, \
+             as `acme` does `acme2/`"
+        );
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use http::header::AUTHORIZATION;
@@ -164,8 +241,8 @@ mod tests {
     use super::*;
 
     fn tokens(text: &str) -> Tokens {
-        let tokens = Tokens { file: PathBuf::new(), grants: RwLock::default() };
-        tokens.replace(file::parse(text).0);
+        let tokens = Tokens { file: PathBuf::new(), is_exposed: false, grants: RwLock::default() };
+        tokens.apply(text).unwrap();
         tokens
     }
 
@@ -191,6 +268,52 @@ mod tests {
     }
 
     #[test]
+    fn neither_a_bad_file_nor_one_that_was_cut_off_gives_a_right() {
+        let whole = "admin root\nwrite acme name=a table=t,u prefix=acme/eu/\n";
+        let cut = (0..whole.len()).map(|length| whole[..length].to_owned());
+        let mistakes = [
+            "write acme name=a table=t,u\n  prefix=acme/eu/\n",
+            "write acme name=A #12 table=t,u prefix=acme/eu/\n",
+            "admin acme table=t,v prefix=acme/\noops\n",
+            "write new table=t\n  prefix=new/\n",
+        ];
+        for text in cut.chain(mistakes.map(String::from)) {
+            let tokens = tokens(whole);
+            let before = tokens.grants.read().clone();
+            tokens.apply(&text).ok();
+            for (token, grant) in tokens.grants.read().iter() {
+                assert!(before.get(token).is_some_and(|it| it.includes(grant)), "{text:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_bad_file_leaves_what_both_files_grant() {
+        let tokens = tokens("write a table=t,u prefix=p/\nread b prefix=b/\nread c\n");
+        tokens.apply("admin a table=u,v prefix=p/q/\nread b prefix=other/\noops\n").unwrap_err();
+        let (a, tables) = (tokens.find(b"a").unwrap(), Some(["u".into()].into()));
+        assert_eq!((a.role, &a.scope), (Role::Write, &Scope { tables, prefix: "p/q/".into() }));
+        assert!(tokens.find(b"b").is_none() && tokens.find(b"c").is_none());
+    }
+
+    #[test]
+    fn a_last_line_needs_its_line_break_only_among_limits() {
+        assert!(tokens("read a\n").apply("read a\nwrite b").is_ok());
+        assert!(tokens("read a prefix=a/\n").apply("read a prefix=a/").is_ok());
+        assert!(tokens("read a\n").apply("read a prefix=a/\nwrite b").is_err());
+    }
+
+    #[test]
+    fn a_grant_changes_when_its_limits_widen() {
+        let tokens = tokens("read x prefix=p/q/\n");
+        let grant = tokens.find(b"x").unwrap();
+        tokens.apply("write x prefix=p/q/ name=renamed\n").unwrap();
+        assert!(!grant.change.initialized());
+        tokens.apply("write x prefix=p/\n").unwrap();
+        assert!(grant.change.initialized() && !grant.is_withdrawn());
+    }
+
+    #[test]
     fn a_grant_is_withdrawn_exactly_if_its_token_loses_a_right() {
         for (next, is_withdrawn) in [
             ("write x table=a,b prefix=p/ name=renamed", false),
@@ -206,9 +329,9 @@ mod tests {
         ] {
             let tokens = tokens("write x table=a,b prefix=p/");
             let grant = tokens.find(b"x").unwrap();
-            tokens.replace(file::parse(next).0);
+            tokens.apply(next).ok();
             assert_eq!(grant.is_withdrawn(), is_withdrawn, "{next}");
-            tokens.replace(file::parse("read last").0);
+            tokens.apply("read last").ok();
             assert!(grant.is_withdrawn(), "{next}");
         }
     }

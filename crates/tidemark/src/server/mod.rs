@@ -196,7 +196,7 @@ impl ServerFlags {
         if exposed && self.token_file.is_some() && self.tls_cert.is_none() {
             tracing::warn!("tokens will cross the network unencrypted; consider --tls-cert");
         }
-        self.token_file.as_deref().map(Tokens::load).transpose()
+        self.token_file.as_deref().map(|file| Tokens::load(file, exposed)).transpose()
     }
 
     fn origins(&self) -> OriginPolicy {
