@@ -114,6 +114,7 @@ async fn find_orphaned_database(bucket: &Bucket) -> Result<Option<InitError>, Er
 
 async fn test_store(gateways: &[&Bucket], keys: &[ObjectKey]) -> Result<(), InitError> {
     test_sequentially(gateways[0], gateways[gateways.len() - 1], keys[0]).await?;
+    test_listing(gateways[0], keys[0]).await?;
     let racers: Vec<_> =
         gateways.iter().copied().cycle().take(RACERS.max(gateways.len())).collect();
     for keys in keys[1..].chunks(RACE_CONCURRENCY) {
@@ -149,6 +150,18 @@ async fn test_sequentially(
         return unfit("it ignores `If-Match`, and overwrote an object that had changed");
     }
     Ok(())
+}
+
+/// Tests that a listing shows the stored object `key`. One that fails proves nothing.
+async fn test_listing(bucket: &Bucket, key: ObjectKey) -> Result<(), InitError> {
+    match bucket.list(Prefix::Scratch, usize::MAX).await {
+        Ok(listed) if !listed.iter().any(|object| object.key == key) => {
+            Err(InitError::UnsafeStore(
+                "it does not list an object that was just written; check the endpoint".into(),
+            ))
+        }
+        _ => Ok(()),
+    }
 }
 
 /// A racer may use up its attempts while the winner's write is still in progress.

@@ -12,6 +12,7 @@ use object_store::path::Path;
 use object_store::{GetOptions, MultipartUpload, ObjectMeta, ObjectStore, ObjectStoreExt};
 use tidemark_bucket::{Env, ObjectKey, Task};
 use tokio::sync::Mutex;
+use xxhash_rust::xxh3::Xxh3Default;
 
 /// S3 takes 10,000 parts, so an object may have 312 GiB. Some stores need parts of one size.
 const PART_SIZE: usize = 32 << 20;
@@ -67,6 +68,10 @@ impl Read for Download {
 /// A multipart upload, which is aborted unless it is finished.
 pub(super) struct Upload {
     upload: Arc<Mutex<Box<dyn MultipartUpload>>>,
+    object: (Arc<dyn ObjectStore>, Path),
+    /// Of all that has been written.
+    hash: Box<Xxh3Default>,
+    size: u64,
     part: Vec<u8>,
     parts_sent: usize,
     in_flight: VecDeque<Task<object_store::Result<()>>>,
@@ -81,10 +86,19 @@ impl Upload {
         if endings.any(|ending| ObjectKey::parse_stored(ending).is_some()) {
             return Err(io::Error::other("databases use that name for an object of their own"));
         }
-        let env = Env::system(1);
+        let (env, object) = (Env::system(1), (store.clone(), path.clone()));
         let upload = wait(env.spawn_urgent(async move { store.put_multipart(&path).await }))?;
-        let (part, parts_sent, in_flight, is_complete) = Default::default();
-        Ok(Self { upload: Arc::new(upload.into()), part, parts_sent, in_flight, is_complete, env })
+        Ok(Self {
+            upload: Arc::new(upload.into()),
+            object,
+            hash: Box::default(),
+            size: 0,
+            part: Vec::new(),
+            parts_sent: 0,
+            in_flight: VecDeque::new(),
+            is_complete: false,
+            env,
+        })
     }
 
     pub fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
@@ -93,15 +107,46 @@ impl Upload {
         }
         let count = bytes.len().min(PART_SIZE - self.part.len());
         self.part.extend(&bytes[..count]);
+        self.hash.update(&bytes[..count]);
+        self.size += count as u64;
         Ok(count)
     }
 
     pub fn finish(mut self) -> io::Result<()> {
         self.send_part(0)?;
         let upload = self.upload.clone();
-        wait(self.env.spawn_urgent(async move { upload.lock().await.complete().await }))?;
+        let completed =
+            wait(self.env.spawn_urgent(async move { upload.lock().await.complete().await }));
+        // If an answer was lost, the store no longer knows the upload when the request comes again.
+        if let Err(error) = completed {
+            match self.is_stored() {
+                Ok(true) => {}
+                Ok(false) => return Err(error.into()),
+                Err(why) => {
+                    return Err(io::Error::other(format!(
+                        "the object may have been stored or not: the upload ended with \"{error}\", \
+                         and reading it back with \"{why}\""
+                    )));
+                }
+            }
+        }
         self.is_complete = true;
         Ok(())
+    }
+
+    /// Whether the object has exactly the bytes that were written.
+    fn is_stored(&self) -> io::Result<bool> {
+        let (store, path) = self.object.clone();
+        let mut download = match Download::start(store, path) {
+            Ok((download, size)) if size == self.size => download,
+            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+            _ => return Ok(false),
+        };
+        let mut hash = Xxh3Default::new();
+        while let Some(part) = wait(download.parts.next()) {
+            hash.update(&part?);
+        }
+        Ok(hash.digest128() == self.hash.digest128())
     }
 
     /// Starts to send the present part, and waits until at most `max_in_flight` are on their way.

@@ -14,11 +14,11 @@ use parking_lot::Mutex;
 use url::Url;
 
 use super::counters::Counters;
-use super::credentials::Credentials;
+use super::credentials::{Credentials, with_retries};
 use super::direct::{DirectConnector, DirectReads};
 use super::express::DirectoryBucket;
 use super::hedge::Sender;
-use super::pool::{Connector, Descriptors, PoolContext, UserFileConnector};
+use super::pool::{Connector, Descriptors, PoolContext};
 use super::signer::{Scheme, Signer};
 use super::variables::Variables;
 use super::{Shared, urls};
@@ -28,8 +28,6 @@ use crate::{Address, Bucket, Env, Error, Result, StoreClock};
 /// [`Bucket`] gives each request a timeout by its size, so the client's fixed timeout must be
 /// longer.
 const TIMEOUT: (ClientConfigKey, &str) = (ClientConfigKey::Timeout, "1h");
-/// The timeout for one part of a user's file.
-const OBJECT_TIMEOUT: &str = "10m";
 
 /// The credentials of a database's buckets, by the name and the URL of their place.
 type CredentialsByPlace = Mutex<BTreeMap<(Option<String>, String), Arc<Credentials>>>;
@@ -57,6 +55,16 @@ impl Resources {
 
     pub fn of_home(address: &Address) -> Self {
         Self::new(address, Descriptors::of_home(), Arc::default())
+    }
+
+    fn context(&self, credentials: &Credentials, env: &Env) -> PoolContext {
+        PoolContext {
+            clock: StoreClock::new(env.clone()),
+            credentials: credentials.flags.clone(),
+            counters: self.counters.clone(),
+            descriptors: self.descriptors.clone(),
+            signer: None,
+        }
     }
 }
 
@@ -113,25 +121,20 @@ impl Bucket {
     ) -> Result<Self> {
         let url = &address.url;
         check_endpoint(url, variables)?;
-        let Resources { counters, descriptors, credentials } = resources.clone();
         let place = (address.place.clone(), url.clone());
-        let credentials = credentials.lock().entry(place).or_default().clone();
-        let mut sender = Sender::new(env.clone(), Some(counters.clone()));
+        let credentials = resources.credentials.lock().entry(place).or_default().clone();
+        let mut sender = Sender::new(env.clone(), Some(resources.counters.clone()));
         sender.credentials = credentials.flags.clone();
-        let context = PoolContext {
-            clock: StoreClock::new(env.clone()),
-            credentials: sender.credentials.clone(),
-            counters,
-            descriptors,
-            signer: None,
-        };
-        let (store, direct_reads) =
-            open(url, variables, &env, &context, &credentials).map_err(|why| {
-                Error::Misconfigured(format!(
-                    "cannot use the bucket `{url}`: {why}. A bucket looks like s3://name/prefix, \
+        let context = resources.context(&credentials, &env);
+        let opened = open(url, variables, &env, &context, &credentials, Content::Database);
+        let OpenedStore { store, path, has_own_signer } = opened.map_err(|why| {
+            Error::Misconfigured(format!(
+                "cannot use the bucket `{url}`: {why}. A bucket looks like s3://name/prefix, \
                  gs://name/prefix or az://container/prefix"
-                ))
-            })?;
+            ))
+        })?;
+        let store = Arc::new(PrefixStore::new(store, path));
+        let direct_reads = has_own_signer.then(|| DirectReads::of(&*store)).flatten();
         let shared = Shared {
             store,
             direct_reads,
@@ -140,6 +143,7 @@ impl Bucket {
             clock: Some(context.clock),
             is_http: true,
             lists_only_from_start: directory_bucket(url, variables).is_some().into(),
+            are_listings_trusted: false.into(),
             limits_keys: super::busy_key::is_known_to_limit(url, s3_endpoint(variables)).into(),
             origin: Some((address.clone(), resources)),
             address_hash: Some(variables.hash_with(url)),
@@ -169,54 +173,23 @@ impl Bucket {
 
 impl Address {
     /// The store and the name of the one object that this URL names, which is no part of a database.
-    /// The client is that of `object_store`, with its own retries, and a check of its answers.
+    /// Its requests take the same path as a database's, but `object_store` repeats those that fail.
     pub fn open_object(&self) -> Result<(Arc<dyn ObjectStore>, Path)> {
-        let (url, variables) = (&self.url, &self.variables());
+        let (url, variables, env) = (&self.url, &self.variables(), &Env::system(0));
         check_endpoint(url, variables)?;
-        macro_rules! build {
-            ($builder:ident, $key:ident, $connector:expr) => {{
-                let retry = RetryConfig { retry_timeout: Duration::MAX, ..RetryConfig::default() };
-                let builder = $builder(variables).with_url(url).with_retry(retry);
-                let builder = builder.with_config($key::Client(TIMEOUT.0), OBJECT_TIMEOUT);
-                // The source of the credentials is no store, and keeps a client without the check.
-                let credentials = builder.clone().build()?.credentials().clone();
-                let (builder, connector) =
-                    $connector(builder.with_credentials(credentials.clone()), credentials)?;
-                Arc::new(builder.with_http_connector(connector).build()?)
-            }};
-        }
-        let for_s3 = |builder, role| -> object_store::Result<_> {
-            let Some(bucket) = directory_bucket(url, variables) else {
-                return Ok((builder, UserFileConnector::default()));
-            };
-            let env = &Env::system(0);
-            let signer = Some(bucket.signer(bucket.sessions(role, env)?, env));
-            Ok((bucket.configure(builder), UserFileConnector { signer, ..<_>::default() }))
-        };
-        let open = || -> Result<_, Box<dyn std::error::Error>> {
-            let (scheme, path) = ObjectStoreScheme::parse(&urls::parse_bucket(url)?)?;
-            let store: Arc<dyn ObjectStore> = match scheme {
-                _ if path.is_root() || url.ends_with('/') => return Err("it is a folder".into()),
-                ObjectStoreScheme::AmazonS3 => build!(s3, AmazonS3ConfigKey, for_s3),
-                ObjectStoreScheme::GoogleCloudStorage => {
-                    build!(google, GoogleConfigKey, |builder, _| unsigned(builder, true))
-                }
-                ObjectStoreScheme::MicrosoftAzure => {
-                    build!(azure, AzureConfigKey, |builder, _| unsigned(builder, false))
-                }
-                _ => return Err("it is in no bucket".into()),
-            };
-            Ok((store, path))
-        };
-        open().map_err(|why| {
+        let (credentials, resources) = (Credentials::default(), Resources::of_home(self));
+        let context = resources.context(&credentials, env);
+        let opened = open(url, variables, env, &context, &credentials, Content::UserFile);
+        let object = opened.and_then(|OpenedStore { store, path, .. }| {
+            match path.is_root() || url.ends_with('/') {
+                true => Err("it is a folder".into()),
+                false => Ok((store.into(), path)),
+            }
+        });
+        object.map_err(|why| {
             Error::Misconfigured(format!("{why}. An object's URL looks like s3://name/folder/file"))
         })
     }
-}
-
-/// Leaves the signing of a user's file to `object_store`.
-fn unsigned<B>(builder: B, accepts_gzip: bool) -> object_store::Result<(B, UserFileConnector)> {
-    Ok((builder, UserFileConnector { accepts_gzip, signer: None }))
 }
 
 fn s3(variables: &Variables) -> AmazonS3Builder {
@@ -274,6 +247,13 @@ fn check_endpoint(url: &str, variables: &Variables) -> Result<()> {
             "with AWS_VIRTUAL_HOSTED_STYLE_REQUEST, the host of `{endpoint}` must begin with the \
              name of the bucket in `{url}`; give each bucket an endpoint of its own"
         ),
+        Ok(_) if endpoint.trim_ascii().ends_with('/') && is_virtual_host(url, variables) => {
+            format!(
+                "with AWS_VIRTUAL_HOSTED_STYLE_REQUEST, `{endpoint}` must not end with a slash, since \
+             no listing would show the objects. If a database was made with it, and its objects' \
+             names begin with a slash, copy them to the same names without"
+            )
+        }
         Ok(parsed) => match parsed.scheme() {
             "http" if allowed.as_deref() == Some("false") => {
                 format!("the store at {endpoint} has no TLS; use https, or set {variable}=true")
@@ -285,13 +265,16 @@ fn check_endpoint(url: &str, variables: &Variables) -> Result<()> {
     Err(Error::Misconfigured(why))
 }
 
+fn is_virtual_host(url: &str, variables: &Variables) -> bool {
+    url.starts_with("s3://") && is_on(&s3(variables), AmazonS3ConfigKey::VirtualHostedStyleRequest)
+}
+
 /// With virtual-hosted requests, `object_store` takes the endpoint for the bucket's own address, and
 /// ignores the name in `url`.
 fn is_of_another_bucket(endpoint: &Url, url: &str, variables: &Variables) -> bool {
     let bucket = url.strip_prefix("s3://").and_then(|rest| rest.split('/').next());
     let host = format!("{}.", endpoint.host_str().unwrap_or_default());
-    is_on(&s3(variables), AmazonS3ConfigKey::VirtualHostedStyleRequest)
-        && bucket.is_some_and(|it| !host.starts_with(&format!("{it}.")))
+    is_virtual_host(url, variables) && bucket.is_some_and(|it| !host.starts_with(&format!("{it}.")))
 }
 
 /// Moves the signing from `object_store` to a [`Signer`], unless a setting changes how it is done.
@@ -316,45 +299,69 @@ fn with_signer(
     )
 }
 
-type OpenedStore = (Arc<dyn ObjectStore>, Option<DirectReads>);
+/// What a URL names.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Content {
+    Database,
+    UserFile,
+}
 
+struct OpenedStore {
+    /// The whole bucket.
+    store: Box<dyn ObjectStore>,
+    /// What the URL names within the bucket.
+    path: Path,
+    has_own_signer: bool,
+}
+
+/// Makes every client of a store, so that all of them sign, redirect and judge answers alike.
 fn open(
     url: &str,
     variables: &Variables,
     env: &Env,
     context: &PoolContext,
     credentials: &Credentials,
+    content: Content,
 ) -> Result<OpenedStore, Box<dyn std::error::Error>> {
+    let (scheme, path) = ObjectStoreScheme::parse(&urls::parse_bucket(url)?)?;
+    let accepts_gzip = scheme == ObjectStoreScheme::GoogleCloudStorage;
+    let no_retries = RetryConfig { max_retries: 0, ..RetryConfig::default() };
     let has_own_signer;
     // The three builders have the same methods, but no trait in common.
     macro_rules! build {
         ($builder:expr, $key:ident, $sign:expr) => {
-            build!($builder, $key, $sign, Ok)
+            build!($builder, $key, $sign, |role| role)
         };
         ($builder:expr, $key:ident, $sign:expr, $source:expr) => {{
-            let no_retries = RetryConfig { max_retries: 0, ..RetryConfig::default() };
             let builder = $builder.with_url(url).with_retry(no_retries);
             // Building a store is the only way to get the source of its credentials.
             let standard = builder.clone().with_http_connector(Connector::Standard);
             let source = $source;
-            let new_source = move || source(standard.clone().build()?.credentials().clone());
-            let credentials = credentials.provider(Box::new(new_source), env)?;
+            let new_source = move || Ok(source(standard.clone().build()?.credentials().clone()));
+            let mut credentials = credentials.provider(Box::new(new_source), env)?;
+            if content == Content::UserFile {
+                credentials = with_retries(credentials, env);
+            }
             let (builder, signer) =
                 $sign(builder.with_credentials(credentials.clone()), credentials);
             let context = PoolContext { signer, ..context.clone() };
             has_own_signer = context.signer.is_some();
-            let builder = builder
-                .with_http_connector(DirectConnector(Connector::Pooled(context)))
-                .with_config($key::Client(TIMEOUT.0), TIMEOUT.1);
-            Box::new(builder.build()?)
+            let builder = match content {
+                Content::Database => {
+                    builder.with_http_connector(DirectConnector(Connector::Pooled(context)))
+                }
+                Content::UserFile => builder
+                    .with_http_connector(Connector::UserFile { context, accepts_gzip })
+                    .with_retry(RetryConfig { retry_timeout: Duration::MAX, ..<_>::default() }),
+            };
+            Box::new(builder.with_config($key::Client(TIMEOUT.0), TIMEOUT.1).build()?)
         }};
     }
-    let (scheme, prefix) = ObjectStoreScheme::parse(&urls::parse_bucket(url)?)?;
     let store: Box<dyn ObjectStore> = match scheme {
         ObjectStoreScheme::AmazonS3 if let Some(bucket) = directory_bucket(url, variables) => {
             let sign = |it, sessions| (bucket.configure(it), Some(bucket.signer(sessions, env)));
-            let owned = (bucket.clone(), env.clone());
-            let sessions = move |role| owned.0.sessions(role, &owned.1);
+            let owned = (bucket.clone(), context.clone(), env.clone());
+            let sessions = move |role| owned.0.sessions(role, &owned.1, &owned.2);
             build!(s3(variables), AmazonS3ConfigKey, sign, sessions)
         }
         ObjectStoreScheme::AmazonS3 => {
@@ -366,11 +373,10 @@ fn open(
         ObjectStoreScheme::MicrosoftAzure => {
             build!(azure(variables), AzureConfigKey, |builder, _| (builder, None))
         }
+        _ if content == Content::UserFile => return Err("it is in no bucket".into()),
         _ => return Err("that kind of store has no compare-and-swap".into()),
     };
-    let store = Arc::new(PrefixStore::new(store, prefix));
-    let direct_reads = has_own_signer.then(|| DirectReads::of(&*store)).flatten();
-    Ok((store, direct_reads))
+    Ok(OpenedStore { store, path, has_own_signer })
 }
 
 #[cfg(test)]
@@ -385,5 +391,14 @@ mod tests {
         variables.set("AWS_VIRTUAL_HOSTED_STYLE_REQUEST", "true");
         assert!(check_endpoint("s3://live/db", &variables).is_ok());
         assert!(check_endpoint("s3://spare/db", &variables).is_err());
+    }
+
+    #[test]
+    fn a_virtual_host_may_not_end_with_a_slash() {
+        let mut variables = Variables::default();
+        variables.set("AWS_ENDPOINT_URL", "https://live.store.test/");
+        assert!(check_endpoint("s3://live/db", &variables).is_ok());
+        variables.set("AWS_VIRTUAL_HOSTED_STYLE_REQUEST", "true");
+        assert!(check_endpoint("s3://live/db", &variables).is_err());
     }
 }

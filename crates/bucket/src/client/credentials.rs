@@ -22,7 +22,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
-use crate::{Env, Task, while_clock_is_valid};
+use crate::{Backoff, Env, Task, while_clock_is_valid};
 
 /// How often the source is asked. It answers from its own cache until a refresh is due.
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
@@ -35,6 +35,9 @@ const MAX_AGE: Duration = Duration::from_secs(220);
 const NEW_SOURCE_INTERVAL: Duration = Duration::from_secs(4);
 /// With [`NEW_SOURCE_INTERVAL`], the oldest fetch has more than the 30 s of its own timeout.
 const MAX_FETCHES: usize = 10;
+/// As often as `object_store` repeats a request.
+const MAX_RETRIES: usize = 10;
+const RETRY_BACKOFF: Backoff = Backoff::from_millis(500);
 
 type Provider<T> = Arc<dyn CredentialProvider<Credential = T>>;
 /// Makes a source that has no token in its cache.
@@ -104,6 +107,37 @@ fn refreshed<T: Send + Sync + 'static>(
         latest: watch::Sender::new(Latest { token: None, error: String::new() }),
         fetches: Mutex::new(fetches),
     }))
+}
+
+/// `provider`, for requests that `object_store` repeats. It repeats none that failed for want of a token.
+pub(super) fn with_retries<T: Send + Sync + 'static>(
+    provider: Provider<T>,
+    env: &Env,
+) -> Provider<T> {
+    Arc::new(Retried(provider, env.clone()))
+}
+
+struct Retried<T>(Provider<T>, Env);
+
+#[async_trait]
+impl<T: Send + Sync + 'static> CredentialProvider for Retried<T> {
+    type Credential = T;
+
+    async fn get_credential(&self) -> object_store::Result<Arc<T>> {
+        for _ in 0..MAX_RETRIES {
+            match self.0.get_credential().await {
+                Ok(token) => return Ok(token),
+                Err(_) => RETRY_BACKOFF.wait(&self.1).await,
+            }
+        }
+        self.0.get_credential().await
+    }
+}
+
+impl<T> fmt::Debug for Retried<T> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Retried").finish_non_exhaustive()
+    }
 }
 
 struct Refreshed<T> {

@@ -11,19 +11,20 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, AwsCredential, AwsCredentialProvider};
-use object_store::client::{HttpClient, HttpConnector, HttpRequestBody};
+use object_store::client::{HttpConnector, HttpRequestBody};
 use object_store::{ClientOptions, CredentialProvider};
 use parking_lot::Mutex;
 use serde::Deserialize;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
-use super::pool::Connector;
+use super::pool::{Connector, PoolContext};
 use super::signer::{Scheme, Signer};
 use super::variables::Variables;
 use crate::Env;
 
 /// A source of credentials may give only those that have four minutes left.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(60);
+const CREATE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A bucket whose name ends as `--use1-az4--x-s3` does, or an access point of one.
 #[derive(Clone)]
@@ -68,14 +69,19 @@ impl DirectoryBucket {
     pub fn sessions(
         &self,
         role: AwsCredentialProvider,
+        context: &PoolContext,
         env: &Env,
-    ) -> object_store::Result<AwsCredentialProvider> {
-        Ok(Arc::new(Sessions {
+    ) -> AwsCredentialProvider {
+        let signer = Signer::new(role, Scheme::CreateSession, self.region.clone(), env.clone());
+        Arc::new(Sessions {
             url: format!("{}?session", self.address),
-            signer: Signer::new(role, Scheme::CreateSession, self.region.clone(), env.clone()),
-            client: Connector::Standard.connect(&self.options)?,
+            connector: Connector::Pooled(PoolContext {
+                signer: Some(signer.into()),
+                ..context.clone()
+            }),
+            options: self.options.clone(),
             latest: Mutex::default(),
-        }))
+        })
     }
 
     /// Signs requests with `sessions`.
@@ -86,8 +92,8 @@ impl DirectoryBucket {
 
 struct Sessions {
     url: String,
-    signer: Signer,
-    client: HttpClient,
+    connector: Connector,
+    options: ClientOptions,
     /// The last session, and when it was asked for.
     latest: Mutex<Option<(Arc<AwsCredential>, Instant)>>,
 }
@@ -108,9 +114,10 @@ struct Session {
 
 impl Sessions {
     async fn create(&self) -> Result<AwsCredential, Box<dyn std::error::Error + Send + Sync>> {
-        let mut request = http::Request::get(&self.url).body(HttpRequestBody::empty())?;
-        self.signer.sign(&mut request).await?;
-        let (head, body) = self.client.execute(request).await?.into_parts();
+        let request = http::Request::get(&self.url).body(HttpRequestBody::empty())?;
+        // A pool that lasted would keep connections ready, for one request a minute.
+        let client = self.connector.connect(&self.options)?;
+        let (head, body) = client.execute(request).await?.into_parts();
         let body = body.bytes().await?;
         let text = String::from_utf8_lossy(&body);
         if !head.status.is_success() {
@@ -135,9 +142,12 @@ impl CredentialProvider for Sessions {
             return Ok(session);
         }
         let asked = Instant::now();
-        let session = self.create().await.map_err(|why| object_store::Error::Generic {
-            store: "S3 Express",
-            source: format!("cannot create a session (s3express:CreateSession): {why}").into(),
+        let created = timeout(CREATE_TIMEOUT, self.create()).await;
+        let session = created.unwrap_or_else(|late| Err(late.into())).map_err(|why| {
+            object_store::Error::Generic {
+                store: "S3 Express",
+                source: format!("cannot create a session (s3express:CreateSession): {why}").into(),
+            }
         })?;
         Ok(self.latest.lock().insert((session.into(), asked)).0.clone())
     }

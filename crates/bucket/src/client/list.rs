@@ -12,8 +12,8 @@ use futures::stream::BoxStream;
 use object_store::ObjectMeta;
 use object_store::path::Path;
 
-use super::PAGE_SIZE;
 use super::class::RequestClass;
+use super::{PAGE_SIZE, Shared};
 use crate::{Bucket, Error, Listed, ObjectKey, Prefix, Result};
 
 /// A store that gives this many names in order has sorted them.
@@ -91,6 +91,34 @@ impl Bucket {
     ) -> Result<Vec<Listed>> {
         Listing { after: Some(self.path(key).await?), ..self.listing(folder) }.first(limit).await
     }
+
+    /// Fails if listings do not show the objects that exist, as when the endpoint puts those under
+    /// other names. Every folder would then seem to be empty. The manifest serves as the test.
+    ///
+    /// This sends nothing once a listing has shown any object, and concludes nothing from a failure.
+    async fn check_empty_listing(&self) -> Result<()> {
+        let Shared { store, sender, are_listings_trusted, .. } = &*self.shared;
+        if are_listings_trusted.load(Relaxed) {
+            return Ok(());
+        }
+        let manifest = self.path(ObjectKey::Manifest).await?;
+        let exists = async || matches!(self.head(ObjectKey::Manifest).await, Ok(Some(_)));
+        // The manifest must be older than the listing.
+        if !exists().await {
+            return Ok(());
+        }
+        sender.count_requests(RequestClass::List, 1);
+        let Ok(Ok(top)) = sender.with_timeout(0, store.list_with_delimiter(None)).await else {
+            return Ok(());
+        };
+        if top.objects.iter().any(|object| object.location == manifest) {
+            are_listings_trusted.store(true, Relaxed);
+        } else if exists().await {
+            return Err(Error::Misconfigured("the store has the manifest, but does not list it, so saved writes would be missed; \
+                 check the endpoint and any gateway".into()));
+        }
+        Ok(())
+    }
 }
 
 impl Listing {
@@ -156,9 +184,11 @@ impl Listing {
         let Some(ObjectMeta { location, size, .. }) =
             sender.with_timeout(0, objects.try_next()).await??
         else {
+            Box::pin(self.bucket.check_empty_listing()).await?;
             self.has_ended = true;
             return Ok(());
         };
+        self.bucket.shared.are_listings_trusted.store(true, Relaxed);
         *given += 1;
         sender.count_requests(RequestClass::List, usize::from(given.is_multiple_of(PAGE_SIZE)));
         if self.after.as_ref().is_none_or(|after| *after < location) {

@@ -149,6 +149,8 @@ struct Shared {
     is_http: bool,
     /// Set once the store has refused to start a listing after a key.
     lists_only_from_start: AtomicBool,
+    /// Set once a listing has shown any object. Only a store that has a URL needs that.
+    are_listings_trusted: AtomicBool,
     /// Set once the store has refused a PUT because its key had just been changed.
     limits_keys: AtomicBool,
     /// Where the store is, if it is reached by HTTP.
@@ -211,6 +213,7 @@ impl Bucket {
             clock,
             is_http: false,
             lists_only_from_start: false.into(),
+            are_listings_trusted: true.into(),
             limits_keys: false.into(),
             origin: None,
             address_hash: None,

@@ -45,7 +45,9 @@ impl Variables {
     }
 
     pub fn among(all: &BTreeMap<String, String>, place: Option<&str>) -> Self {
-        let usual = below(all, "");
+        let mut usual = below(all, "");
+        // A template often sets a variable to nothing. An empty token would be sent, and refused.
+        usual.retain(|name, value| !(value.is_empty() && TOKENS.contains(&name.as_str())));
         let Some(prefix) = place.map(PlaceInfo::variable_prefix) else {
             return Self { values: usual, leaks: BTreeMap::new() };
         };

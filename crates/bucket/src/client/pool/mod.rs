@@ -19,6 +19,7 @@
 //! - `answer` decides whether an answer is the store's, and `failures` closes connections that
 //!   keep giving errors.
 //! - `redirect` sends a request on to another address.
+//! - `user_file` adapts all this to a file that is no part of a database.
 
 mod answer;
 mod budget;
@@ -36,6 +37,7 @@ mod request_body;
 mod tcp;
 #[cfg(test)]
 mod tests;
+mod user_file;
 mod warm_up;
 
 use std::fmt;
@@ -53,12 +55,12 @@ use object_store::client::{
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-pub(super) use self::answer::UserFileConnector;
 use self::answer::Verdict;
 pub(super) use self::class::PoolClass;
 pub(super) use self::descriptors::Descriptors;
 use self::dial::{DialOptions, Dialer};
 use self::host::HostPool;
+use self::user_file::UserFileClient;
 use super::counters::Counters;
 use super::credentials::CredentialFlags;
 use super::signer::Signer;
@@ -101,6 +103,8 @@ pub(super) enum Connector {
     /// For the store, with Tidemark's pool. Every request must be safe to send twice, and have its
     /// own timeout.
     Pooled(PoolContext),
+    /// The same for a user's file, whose requests have no timeouts of their own.
+    UserFile { context: PoolContext, accepts_gzip: bool },
     /// For the source of credentials: the client of `object_store`, which is not built until it is
     /// used.
     Standard,
@@ -109,12 +113,18 @@ pub(super) enum Connector {
 impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
         let context = match self {
-            Self::Pooled(context) => context.clone(),
+            Self::Pooled(context) | Self::UserFile { context, .. } => context.clone(),
             Self::Standard => return Ok(HttpClient::new(Lazy(options.clone(), OnceLock::new()))),
         };
         let invalid = |source| object_store::Error::Generic { store: "HTTP client", source };
         let options = DialOptions::parse(options).map_err(invalid)?;
-        Ok(HttpClient::new(Client { context, options, pools: Mutex::default() }))
+        let client = Client { context, options, pools: Mutex::default() };
+        Ok(match *self {
+            Self::UserFile { accepts_gzip, .. } => {
+                HttpClient::new(UserFileClient { client, accepts_gzip })
+            }
+            _ => HttpClient::new(client),
+        })
     }
 }
 
@@ -167,6 +177,10 @@ impl Client {
             }
             let (response, verdict) =
                 exchange::send(&self.pool(request.uri())?, class, &request).await?;
+            // S3 answers an expired token with 400, and the other stores with 401 or 403.
+            if matches!(response.status().as_u16(), 400 | 401 | 403) {
+                self.context.credentials.note_rejection();
+            }
             if verdict == Verdict::Redirect
                 && redirects < redirect::MAX_REDIRECTS
                 && let Some(next) = redirect::follow(&request, response.headers(), signer.is_some())
@@ -184,10 +198,6 @@ impl HttpService for Client {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let sent = Instant::now();
         let (response, verdict) = self.send(request).await?;
-        // S3 answers an expired token with 400, and the other stores with 401 or 403.
-        if matches!(response.status().as_u16(), 400 | 401 | 403) {
-            self.context.credentials.note_rejection();
-        }
         verdict.allow(&response)?;
         if let Some(seconds) = store_date(&response) {
             self.context.clock.observe(sent, seconds);

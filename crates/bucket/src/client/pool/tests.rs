@@ -27,7 +27,7 @@ pub fn spawn(task: impl Future<Output = ()> + Send + 'static) {
     tokio::runtime::Handle::current().spawn(task);
 }
 
-fn context(clock: StoreClock) -> PoolContext {
+pub(super) fn context(clock: StoreClock) -> PoolContext {
     let (credentials, counters) = Default::default();
     let descriptors = Descriptors::of_home();
     PoolContext { clock, credentials, counters, descriptors, signer: None }

@@ -19,7 +19,8 @@ use http::response::Parts;
 use http::{HeaderMap, Method, Response, StatusCode};
 use object_store::client::{HttpError, HttpErrorKind, HttpRequest};
 
-pub(in crate::client) use self::user_file::UserFileConnector;
+pub(super) use self::user_file::ForUserFile;
+use self::user_file::{is_file, is_upload_step};
 use super::ExpectsObject;
 use crate::error::{CONFLICT, NO_BUCKET};
 
@@ -73,7 +74,9 @@ pub async fn check(
 ) -> Result<Checked, HttpError> {
     let operation = Operation::of(request);
     if operation == Operation::Read && head.status.is_success() {
-        let verdict = if is_object(head) { Verdict::Served } else { Verdict::Foreign };
+        let is_users = request.extensions().get::<ForUserFile>().is_some();
+        let is_genuine = if is_users { is_file(head) } else { is_object(head) };
+        let verdict = if is_genuine { Verdict::Served } else { Verdict::Foreign };
         return Ok(Checked { verdict, body: None });
     }
     let limit = if head.status.is_success() { MAX_LISTING } else { MAX_ERROR };
@@ -89,7 +92,9 @@ pub async fn check(
         let verdict = judge_error(request, head, &code);
         head.extensions.insert(ErrorCode(code));
         verdict
-    } else if operation.has_succeeded(head, &text) && !is_for_another_prefix(request, &text) {
+    } else if is_upload_step(request, head, &text).unwrap_or_else(|| {
+        operation.has_succeeded(head, &text) && !is_for_another_prefix(request, &text)
+    }) {
         Verdict::Served
     } else {
         Verdict::Foreign

@@ -299,7 +299,9 @@ async fn a_part_of_a_users_file_is_sent_again_if_the_store_asks_for_that() {
         });
         let store = object_store::aws::AmazonS3Builder::new().with_endpoint(url.await);
         let store = store.with_bucket_name("b").with_allow_http(true).with_skip_signature(true);
-        let store = store.with_http_connector(UserFileConnector::default()).build().unwrap();
+        let context = super::super::tests::context(crate::StoreClock::new(Env::system(0)));
+        let connector = super::super::Connector::UserFile { context, accepts_gzip: false };
+        let store = store.with_http_connector(connector).build().unwrap();
         let sent = store.put_part(&"file".into(), &"1".into(), 0, "rows".into()).await;
         assert_eq!(sent.is_ok(), is_repeated, "{code}");
     }
