@@ -184,6 +184,7 @@ async fn check_for_text(
     query: &tidemark_client::Query,
     pull: Pull,
 ) -> Result<()> {
+    const LEFT_OUT: &str = "rows that have it as text are left out";
     let as_text = |value: &Json| match value.as_str().starts_with(['"', '[', '{']) {
         true => value.clone(),
         false => Json::of(&value.as_str()).expect("a string is JSON"),
@@ -195,19 +196,31 @@ async fn check_for_text(
         (given.from, given.to) = (None, None);
         let mut text = given.clone();
         text.equals[at] = as_text(value);
-        readings.push((value, given, text));
+        readings.push((value, given, text, LEFT_OUT));
     }
-    let mut text = query.clone();
-    // Numbers sort before all strings, so a range of strings must begin at the first of those.
-    text.from = Some(query.from.as_ref().map_or_else(|| Json::of(&""), |it| Ok(as_text(it)))?);
-    text.to = query.to.as_ref().map(as_text);
-    readings.extend(query.to.as_ref().map(|to| (to, query.clone(), text)));
+    // Numbers sort before all strings. So a range of strings begins at the first string, and a range of
+    // numbers ends there.
+    let (mut given, mut text, first_string) = (query.clone(), query.clone(), Json::of(&"")?);
+    if let Some(to) = query.to.as_ref().filter(|to| as_text(to) != **to) {
+        text.from = Some(query.from.as_ref().map_or(first_string, as_text));
+        text.to = Some(as_text(to));
+        readings.push((to, given, text, LEFT_OUT));
+    } else if let Some(from) = &query.from {
+        // The strings that the range takes in. Arrays follow the last string.
+        (given.to, text.from) = (Some(first_string.clone()), Some(first_string));
+        text.to = query
+            .to
+            .clone()
+            .filter(|to| to.as_str().starts_with('"'))
+            .or(Some(Json::of(&[(); 0])?));
+        readings.push((from, given, text, "all text counts as above it"));
+    }
 
     let mut has_rows = async |query: tidemark_client::Query| {
         let page = client.query_page(&query.limit(1), pull).await.map_err(advise)?.value;
         anyhow::Ok(!page.rows.is_empty() || !page.too_large.is_empty())
     };
-    for (value, given, text) in readings {
+    for (value, given, text, effect) in readings {
         if as_text(value) != *value && has_rows(text).await? {
             let value = value.as_str();
             let advice = format!("write '\"{value}\"' for the text");
@@ -215,9 +228,7 @@ async fn check_for_text(
                 has_rows(given).await?,
                 "{value} is read as JSON, and only text matches; {advice}"
             );
-            note!(
-                "warning: {value} is read as JSON, and rows that have it as text are left out; {advice}"
-            );
+            note!("warning: {value} is read as JSON, and {effect}; {advice}");
         }
     }
     Ok(())
