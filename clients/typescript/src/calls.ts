@@ -1,6 +1,6 @@
 /** The HTTP API: each call's request, and how to read its answer. No I/O. */
 
-import { type Json, stringifyJson } from "./json.js";
+import { type Json, parseJson, stringifyJson } from "./json.js";
 import { Row, RowId, type Version } from "./model.js";
 import type {
   Answer,
@@ -110,6 +110,20 @@ export function queryPage(table: string, index: string, given: options.QueryPage
   return query(table, index, given, paging(given), (body) => pageOf(table, body));
 }
 
+/** As `queryPage`. A first page also has the bookmark at which a live query of its rows begins. */
+export function livePage(table: string, index: string, given: options.QueryPageOptions) {
+  return query(table, index, given, paging(given), (body) => ({
+    ...pageOf(table, body),
+    bookmark: (body as { bookmark?: string }).bookmark,
+  }));
+}
+
+/** For a query of several requests, between which the caller may change its options. */
+export function copySelection<T extends options.Selection>(given: T): T {
+  const { equals, from, to } = given;
+  return { ...given, ...(parseJson(stringifyJson({ equals, from, to })) as object) };
+}
+
 export function count(table: string, index: string, given: options.Selection) {
   return query(table, index, given, { count: true }, (body) => (body as { count: number }).count);
 }
@@ -147,7 +161,7 @@ export function status({ signal }: options.CallOptions): Call<Record<string, Jso
   return { path: "/v1/status", params: {}, signal, decode, isSlow: false };
 }
 
-/** A watch, which for a live query has only the rows that match, from the end of a tide. */
+/** A watch, which for a live query has only the rows that match. `since` stands in for a bookmark. */
 export interface Watched extends options.WatchOptions {
   readonly query?: options.Selection & { readonly index: string; readonly since: number };
 }

@@ -106,7 +106,8 @@ export class Client {
    * Every row that `page` would find. A later page may be newer, but never older. The iterator has
    * the `version` of its latest page, and is `stale` if any page was.
    */
-  scan(table: string, options: options.ScanOptions = {}): Rows {
+  scan(table: string, given: options.ScanOptions = {}): Rows {
+    const options = { ...given };
     const [cursor, direction] = options.reverse ? ["before", -1] : ["after", 1];
     const read = (paging: options.Paging, next?: string) =>
       this.page(table, {
@@ -130,7 +131,8 @@ export class Client {
    * Every row that `queryPage` would find, a page at a time. A row whose indexed values change
    * between two pages may come twice, or not at all.
    */
-  query(table: string, index: string, options: options.QueryOptions = {}): Rows {
+  query(table: string, index: string, given: options.QueryOptions = {}): Rows {
+    const options = calls.copySelection(given);
     const read = (paging: options.Paging, after = options.after) =>
       this.queryPage(table, index, { ...options, ...paging, after });
     return allRows(options, read, () => 0);
@@ -176,7 +178,8 @@ export class Client {
 
   /** Changes to a table's rows, from when this resolves or from a bookmark. Close it when done. */
   async watch(table: string, options: options.WatchOptions = {}): Promise<Watch> {
-    return Watch.open(this.#fleet, this.#session, table, options);
+    const shard = options.shard && ([...options.shard] as const);
+    return Watch.open(this.#fleet, this.#session, table, { ...options, shard });
   }
 
   /** Reads every row that `query` would find, and then follows them. Close it when done. */
@@ -185,7 +188,7 @@ export class Client {
     index: string,
     options: options.Selection = {},
   ): Promise<LiveQuery> {
-    return LiveQuery.open(this.#fleet, this.#session, [table, index], options);
+    return LiveQuery.open(this.#fleet, this.#session, [table, index], calls.copySelection(options));
   }
 
   /** Closes the connections, unless this is a `session` that only borrows them. */

@@ -2,7 +2,7 @@
 
 import * as calls from "./calls.js";
 import type { Fleet } from "./fleet.js";
-import type { Answer, Page, Pull, Row, WatchEvent } from "./model.js";
+import type { Pull, Row, WatchEvent } from "./model.js";
 import type { CallOptions, Selection } from "./options.js";
 import type { Session } from "./session.js";
 import { after } from "./timers.js";
@@ -112,10 +112,11 @@ export class LiveQuery implements AsyncIterableIterator<WatchEvent> {
     const [rows, tooLarge] = [new Map<string, Row>(), new Set<string>()];
     const selection = { ...this.options, signal: this.#closed.signal };
     let [since, pull, next] = [Infinity, firstPull, undefined as string | null | undefined];
+    let bookmark: string | undefined;
     while (next !== null) {
       const paging = { ...selection, pull, after: next, limit: PAGE_SIZE };
-      const call = calls.queryPage(...this.names, paging);
-      const page: Answer<Page> = (await this.fleet.send(call, this.session)).value;
+      const call = calls.livePage(...this.names, paging);
+      const page = (await this.fleet.send(call, this.session)).value;
       // A row that moves between two pages may be on both.
       for (const row of page.value.rows) {
         rows.set(row.key, row);
@@ -126,12 +127,13 @@ export class LiveQuery implements AsyncIterableIterator<WatchEvent> {
         tooLarge.add(key);
       }
       [since, next] = [Math.min(since, page.version.tide), page.value.next];
+      bookmark ??= page.value.bookmark;
       // The session carries whatever a strong first page saw to all the others.
       if (pull === "strong") pull = "recent";
     }
     const [table, index] = this.names;
     const { prefix, signal } = selection;
-    const watched = { prefix, signal, query: { ...selection, index, since } };
+    const watched = { prefix, signal, bookmark, query: { ...selection, index, since } };
     this.#watch = await Watch.open(this.fleet, this.session, table, watched);
     [this.#rows, this.#tooLarge] = [rows, tooLarge];
   }

@@ -145,8 +145,10 @@ export class Watch implements AsyncIterableIterator<WatchEvent> {
     const order = last && this.fleet.replicas.orderFrom(last.replica, 1);
     const from = { ...this.options, bookmark: this.#bookmark, signal };
     const call = calls.watch<Exchange>(this.table, from);
+    // Only the replica that gave a query's rows is known to have an index with the same fields.
+    const index = last || !from.query ? {} : { index: `${this.table}.${from.query.index}` };
     const sent = this.session.token;
-    const { value: stream, replica } = await this.fleet.send(call, this.session, order);
+    const { value: stream, replica } = await this.fleet.send({ ...call, ...index }, this.session, order);
     const parser = new EventParser(this.options.rows ?? true);
     this.#connection = { stream, parser, replica, openedAt: performance.now(), sent };
     if (signal.aborted) stream.close();

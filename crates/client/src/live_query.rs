@@ -85,8 +85,8 @@ impl LiveQuery {
 impl State {
     async fn load(mut client: Client, query: Query, pull: Pull) -> Result<Self, Error> {
         let (mut rows, mut too_large) = (BTreeMap::new(), BTreeSet::new());
-        let first = client.query_page(&query, pull).await?;
-        let (since, mut page) = (first.version.tide, first.value);
+        let first = client.first_page(&query, pull).await?;
+        let (since, (mut page, bookmark)) = (first.version.tide, first.value);
         loop {
             // A row that moves between two pages may be on both.
             for row in page.rows {
@@ -101,7 +101,8 @@ impl State {
             let rest = query.clone().after(&next);
             page = client.query_page(&rest, pull.for_later_pages()).await?.value;
         }
-        Ok(Self { rows, too_large, watch: Watch::of_query(&client, &query, since).await? })
+        let watch = Watch::of_query(&client, &query, since, bookmark.as_deref()).await?;
+        Ok(Self { rows, too_large, watch })
     }
 
     /// Returns false if `event` only says that a row does not match, which had not matched before.

@@ -6,7 +6,7 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use crate::client::{Needs, json_body};
-use crate::{Answer, Client, Error, Groups, Page, Pull, Query, Rows, Totals};
+use crate::{Answer, Client, Error, Groups, Page, Pull, Query, Row, Rows, Totals};
 
 /// What a query is answered with.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -17,7 +17,29 @@ enum Wanted {
     Groups,
 }
 
+/// The first [`Page`] of a query, and where a live query of its rows begins.
+#[derive(Deserialize)]
+struct FirstPage {
+    rows: Vec<Row>,
+    #[serde(default)]
+    too_large: Vec<String>,
+    next: Option<String>,
+    bookmark: Option<String>,
+}
+
 impl Client {
+    /// As [`Self::query_page`], with the page's bookmark.
+    pub(crate) async fn first_page(
+        &mut self,
+        query: &Query,
+        pull: Pull,
+    ) -> Result<Answer<(Page, Option<String>)>, Error> {
+        let answer = self.send_query(query.clone(), Wanted::Rows, pull).await?;
+        Ok(answer.map(|FirstPage { rows, too_large, next, bookmark }| {
+            (Page { rows, too_large, next }, bookmark)
+        }))
+    }
+
     /// One page of the rows that `query` asks for, at one version. It goes to the nearest replica
     /// that has the index.
     pub async fn query_page(&mut self, query: &Query, pull: Pull) -> Result<Answer<Page>, Error> {

@@ -167,11 +167,13 @@ impl Watch {
         Self::open_with(client, table, vec![("prefix", prefix.into())], content, bookmark).await
     }
 
-    /// Watches the rows that `query` selects, from the end of the tide `since`.
+    /// Watches the rows that `query` selects, from the `bookmark` of its first page. If the page had
+    /// none, the watch begins at the end of its tide, `since`.
     pub(crate) async fn of_query(
         client: &Client,
         query: &Query,
         since: u64,
+        bookmark: Option<&str>,
     ) -> Result<Self, Error> {
         let Query { table, index, equals, from, to, prefix, .. } = query;
         let equals = serde_json::to_string(equals).expect("the values are JSON");
@@ -179,7 +181,9 @@ impl Watch {
         params.extend([("prefix", prefix.to_string()), ("since", since.to_string())]);
         let bounds = [("from", from), ("to", to)].into_iter();
         params.extend(bounds.filter_map(|(name, it)| Some((name, it.as_ref()?.as_str().into()))));
-        Self::open_with(client, table, params, Content::Matches, None).await
+        // Another replica's index may have other fields, and would answer with a reset each time.
+        let host = client.fleet.index_hosts.get(&format!("{table}.{index}"));
+        Self::open_at(client, host, table, params, Content::Matches, bookmark).await
     }
 
     async fn open_with(
@@ -189,11 +193,23 @@ impl Watch {
         content: Content,
         bookmark: Option<&str>,
     ) -> Result<Self, Error> {
+        Self::open_at(client, None, table, params, content, bookmark).await
+    }
+
+    /// Asks the replica `first` before the others.
+    async fn open_at(
+        client: &Client,
+        first: Option<usize>,
+        table: &str,
+        params: Vec<(&'static str, String)>,
+        content: Content,
+        bookmark: Option<&str>,
+    ) -> Result<Self, Error> {
         let (fleet, session) = (client.fleet.clone(), client.session.clone());
         let path = table_path(table, "watch")?;
         check_token(session.token().as_deref()).and(check_token(bookmark))?;
         let mut watch = Self {
-            next_replica: fleet.current(),
+            next_replica: first.unwrap_or_else(|| fleet.current()),
             subscription: Arc::new(Subscription { fleet, session, path, params, content }),
             // HTTP would drop the spaces, and the stream would then seem to begin elsewhere.
             bookmark: bookmark.map(|it| it.trim().into()),

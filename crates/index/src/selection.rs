@@ -22,6 +22,8 @@ pub struct Selection {
     pub(crate) range: EntryRange,
     /// Empty if every entry in the range counts.
     prefix: Text,
+    /// The query's prefix, which is narrowed to the token's. Its cursors name it.
+    asked_prefix: Text,
     pub(crate) direction: Direction,
     /// The places of the summed fields among the index's.
     pub(crate) summed: Vec<usize>,
@@ -78,6 +80,7 @@ impl Selection {
             definition: definition.clone(),
             range,
             prefix,
+            asked_prefix: query.prefix.clone(),
             direction: if query.reverse { Direction::Descending } else { Direction::Ascending },
             summed: query.sum.iter().flatten().map(place).collect::<Result<_, _>>()?,
             grouped_after: is_grouped.then_some(shared.len()),
@@ -85,7 +88,8 @@ impl Selection {
         if let Some(cursor) = query.after.as_deref().filter(|it| !it.is_empty()) {
             let last = selection.decode_cursor(cursor).filter(|last| last.starts_with(&shared));
             let advice = "`after` must be the `next` of an earlier page of this query, unchanged, \
-                          with the same `reverse` and `group`";
+                          with the same `reverse` and `group`. If the index's fields or the token's \
+                          prefix have changed, begin again";
             let last = last.ok_or_else(|| Invalid::Malformed(advice.into()))?;
             let direction = selection.direction;
             let boundary = if is_grouped {
@@ -100,19 +104,23 @@ impl Selection {
 
     /// The cursor of a page that ends with `entry`.
     pub fn cursor_after(&self, entry: &[u8]) -> Text {
-        BASE64_URL_SAFE_NO_PAD.encode([entry, &self.checksum(entry)].concat()).into()
+        BASE64_URL_SAFE_NO_PAD
+            .encode([entry, &self.checksum(&self.asked_prefix, entry)].concat())
+            .into()
     }
 
     fn decode_cursor(&self, cursor: &str) -> Option<Vec<u8>> {
         let bytes = BASE64_URL_SAFE_NO_PAD.decode(cursor).ok()?;
         let (entry, checksum) = bytes.split_last_chunk()?;
-        (self.checksum(entry) == *checksum).then(|| entry.to_vec())
+        // The pages before a cursor without a prefix have had the rows of every prefix.
+        let fits = |prefix| self.checksum(prefix, entry) == *checksum;
+        (fits(&self.asked_prefix) || fits("")).then(|| entry.to_vec())
     }
 
-    fn checksum(&self, entry: &[u8]) -> [u8; 4] {
+    fn checksum(&self, prefix: &str, entry: &[u8]) -> [u8; 4] {
         let (direction, group) =
             (self.direction.pick("", " reverse"), self.grouped_after.map(|_| " group"));
-        let kind = format!("{}{direction}{}", self.definition, group.unwrap_or_default());
+        let kind = format!("{prefix}{}{direction}{}", self.definition, group.unwrap_or_default());
         crc32fast::hash(&[kind.as_bytes(), entry].concat()).to_le_bytes()
     }
 

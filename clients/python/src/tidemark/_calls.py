@@ -105,6 +105,13 @@ class Query:
     prefix: str
     reverse: bool = False
 
+    def copy(self) -> "Query":
+        """For a query of several requests, between which the caller may change its values."""
+        if isinstance(self.equals, str):
+            return self
+        equals, from_, to = parse_json(stringify_json([self.equals, self.from_, self.to]))
+        return replace(self, equals=equals, from_=from_, to=to)
+
 
 @dataclass(slots=True)
 class Pages:
@@ -189,8 +196,14 @@ def query_page(query: Query, after: str | None, limit: int, pull: Pull) -> Call[
 
 
 def query(query: Query, after: str | None, limit: int, pull: Pull) -> Pages:
-    next_page = partial(query_page, query, limit=limit, pull=_for_later_pages(pull))
+    next_page = partial(query_page, query.copy(), limit=limit, pull=_for_later_pages(pull))
     return Pages(query_page(query, after, limit, pull), next_page, list)
+
+
+def first_page(query: Query, limit: int, pull: Pull) -> Call[Answer[tuple[Page, str | None]]]:
+    """A query's first page, and the bookmark at which a live query of its rows begins."""
+    more = {"after": None, "limit": limit}
+    return _query(query, more, pull, lambda it: (_page(query.table, it), it.get("bookmark")))
 
 
 def count(query: Query, pull: Pull) -> Call[Answer[int]]:
@@ -247,6 +260,7 @@ def watch(
 
 
 def watch_query(query: Query, since: int, bookmark: str | None) -> Call[Response]:
+    """`since` counts only if the query's first page had no bookmark."""
     call = watch(query.table, query.prefix, bookmark, rows=True, shard=None)
     values = {"equals": query.equals, "from": query.from_, "to": query.to}
     call.params |= {name: stringify_json(value) for name, value in values.items()}

@@ -23,7 +23,7 @@ class LiveCursor(WatchCursor):
         self.rows: dict[str, Row] = {}
         self.too_large: set[str] = set()
         self.must_restart = True
-        self._query = query
+        self._query = query.copy()
         self._pull = pull
         self._since = 0
         self._owes_reset = False
@@ -34,7 +34,7 @@ class LiveCursor(WatchCursor):
         try:
             return (yield from super().connect())
         except ReadFailed:
-            if self.bookmark is None:
+            if self.bookmark is None or self._origin is None:
                 self.must_restart = self._owes_reset = True
             raise
 
@@ -52,25 +52,33 @@ class LiveCursor(WatchCursor):
         return None
 
     def _call(self) -> Call[Response]:
-        return _calls.watch_query(self._query, self._since, self.bookmark)
+        call = _calls.watch_query(self._query, self._since, self.bookmark)
+        if self._origin is None:
+            # Only the replica that gave the rows is known to have an index with the same fields.
+            call.index = f"{self._query.table}.{self._query.index}"
+        return call
 
     def _load(self) -> Plan[None]:
         rows: dict[str, Row] = {}
         too_large: set[str] = set()
-        pages, tides = _calls.query(self._query, None, PAGE_SIZE, self._pull), []
-        while pages.call is not None:
-            answer = yield from self._fleet.plan(pages.call, self.session)
-            page = answer.value
-            tides.append(answer.version.tide)
+        first = yield from self._fleet.plan(
+            _calls.first_page(self._query, PAGE_SIZE, self._pull), self.session
+        )
+        page, bookmark = first.value
+        next_page = _calls.query(self._query, None, PAGE_SIZE, self._pull).next_page
+        while True:
             # A row that moves between two pages may be on both.
             rows |= {row.key: row for row in page.rows}
             too_large.difference_update(row.key for row in page.rows)
             for name in page.too_large:
                 rows.pop(name.key, None)
                 too_large.add(name.key)
-            pages.call = None if page.next is None else pages.next_page(page.next)
-        self.rows, self.too_large, self._since, self._pull = rows, too_large, tides[0], "recent"
-        self.bookmark, self._origin = None, None
+            if page.next is None:
+                break
+            page = (yield from self._fleet.plan(next_page(page.next), self.session)).value
+        self.rows, self.too_large = rows, too_large
+        self._since, self._pull = first.version.tide, "recent"
+        self.bookmark, self._origin = bookmark, None
         self._start_by = time.monotonic() + self._fleet.retry_for
         self.must_restart = False
 

@@ -66,7 +66,7 @@ class WatchCursor:
         self._table = table
         self._prefix = prefix
         self._rows = rows
-        self._shard = shard
+        self._shard = None if shard is None else (shard[0], shard[1])
         self._start_by = time.monotonic() + fleet.retry_for
         self._origin: Origin | None = None
         self._connected_at = 0.0

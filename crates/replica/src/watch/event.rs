@@ -19,6 +19,28 @@ pub struct Bookmark {
     pub(super) session: Session,
     /// What has been delivered of the tides after `tide`.
     pub(super) partial: Option<PartialRound>,
+    pub(super) subject: Subject,
+}
+
+/// Which streams a bookmark can resume. Its session names the database.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Subject {
+    /// Any, since it was made from a tide's number alone.
+    Any,
+    /// A watch. Its request names all its rows, and it tells of each change after any position.
+    Watch,
+    /// The live query with this [id](super::live::query_id). Its client holds the query's result, and
+    /// which rows are in that also depends on the replica's index and on the token's limits.
+    Query(u64),
+}
+
+/// What a live query's bookmark has after its [`PartialRound`]. A replica that knows no such field
+/// ignores it.
+#[derive(Serialize, Deserialize)]
+struct QueryField {
+    id: [u8; 8],
+    /// Whether the round has been delivered to its end.
+    is_complete: bool,
 }
 
 /// How far a watch has got within a round, whose keys are delivered in order.
@@ -47,13 +69,40 @@ impl Bookmark {
 
 impl fmt::Display for Bookmark {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}", self.tide)?;
-        if let Some(partial) = &self.partial {
-            let bytes = postcard::to_stdvec(partial).map_err(|_| fmt::Error)?;
-            write!(f, "_{}", URL_SAFE_NO_PAD.encode(bytes))?;
-        }
-        write!(f, ".{}", self.session)
+        let field = |id: u64, is_complete| QueryField { id: id.to_le_bytes(), is_complete };
+        let (tide, bytes) = match (&self.partial, self.subject) {
+            (None, Subject::Any | Subject::Watch) => {
+                return write!(f, "{}.{}", self.tide, self.session);
+            }
+            (Some(round), Subject::Any | Subject::Watch) => (self.tide, postcard::to_stdvec(round)),
+            (Some(round), Subject::Query(id)) => {
+                (self.tide, postcard::to_stdvec(&(round, field(id, false))))
+            }
+            // The field needs a round before it, so the last tide is written as one.
+            (None, Subject::Query(id)) => {
+                let round =
+                    PartialRound { upto: self.tide, last_key: Vec::new(), checksum: [0; 4] };
+                (self.tide.saturating_sub(1), postcard::to_stdvec(&(round, field(id, true))))
+            }
+        };
+        let round = URL_SAFE_NO_PAD.encode(bytes.map_err(|_| fmt::Error)?);
+        write!(f, "{tide}_{round}.{}", self.session)
     }
+}
+
+/// Parses what comes before a bookmark's session.
+fn parse_position(text: &str) -> Option<(TideNo, Option<PartialRound>, Subject)> {
+    let Some((tide, round)) = text.split_once('_') else {
+        return Some((text.parse().ok()?, None, Subject::Watch));
+    };
+    let (tide, bytes) = (tide.parse().ok()?, URL_SAFE_NO_PAD.decode(round).ok()?);
+    let (round, rest) = postcard::take_from_bytes::<PartialRound>(&bytes).ok()?;
+    if rest.is_empty() {
+        return Some((tide, Some(round), Subject::Watch));
+    }
+    let QueryField { id, is_complete } = postcard::from_bytes(rest).ok()?;
+    let subject = Subject::Query(u64::from_le_bytes(id));
+    Some(if is_complete { (round.upto, None, subject) } else { (tide, Some(round), subject) })
 }
 
 impl FromStr for Bookmark {
@@ -61,15 +110,9 @@ impl FromStr for Bookmark {
 
     fn from_str(text: &str) -> Result<Self, Error> {
         let parse = || {
-            let (place, session) = text.split_once('.')?;
-            let (tide, partial) = match place.split_once('_') {
-                Some((tide, partial)) => {
-                    (tide, Some(postcard::from_bytes(&URL_SAFE_NO_PAD.decode(partial).ok()?).ok()?))
-                }
-                None => (place, None),
-            };
-            let bookmark =
-                Self { tide: tide.parse().ok()?, session: session.parse().ok()?, partial };
+            let (position, session) = text.split_once('.')?;
+            let (tide, partial, subject) = parse_position(position)?;
+            let bookmark = Self { tide, session: session.parse().ok()?, partial, subject };
             let (tide, seen) = (bookmark.tide, bookmark.session.tide().tide);
             let fits = |partial: &PartialRound| tide < partial.upto && partial.upto <= seen;
             (tide <= seen && bookmark.partial.as_ref().is_none_or(fits)).then_some(bookmark)
@@ -113,7 +156,8 @@ pub enum Event {
         /// Where to resume after this event.
         bookmark: Bookmark,
     },
-    /// Changes were missed. Read the rows again; changes continue from here.
+    /// Changes were missed, or the bookmark was of other rows. Read the rows again; changes continue
+    /// from here.
     Reset {
         /// Where to resume after this event.
         bookmark: Bookmark,

@@ -12,6 +12,7 @@ use tidemark_bucket::sst::KeyRange;
 use tidemark_crdt::{RowKey, TideNo};
 use tidemark_index::{EntryLog, Selection};
 use tokio::time::{Instant, timeout_at};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::Shard;
 use super::catch_up::Listing;
@@ -23,6 +24,15 @@ use crate::state::OwnOp;
 
 /// A round takes no further tide once it has this many keys.
 const MAX_KEYS_PER_ROUND: usize = 4096;
+
+/// A hash of all that decides which rows `query` selects: the index's fields, the values and the
+/// prefix. It is the same on every replica with that index. The query must have no cursor.
+pub(super) fn query_id(shared: &Shared, query: &Query) -> Result<u64, Error> {
+    let (_, definition) = find_index(shared, &query.table, &query.index)?;
+    let selection = Selection::new(definition, query)?;
+    let parts = (definition.to_string(), selection.range(), &*query.prefix);
+    Ok(xxh3_64(&postcard::to_stdvec(&parts).expect("a vector takes any bytes")))
+}
 
 pub(super) struct LiveQuery {
     pub selection: Selection,

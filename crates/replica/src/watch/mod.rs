@@ -305,7 +305,8 @@ impl Watch {
 
     fn reset(&mut self) {
         let session = self.current_session();
-        self.delivered = Bookmark { tide: session.tide().tide, session, partial: None };
+        let (tide, subject) = (session.tide().tide, self.delivered.subject);
+        self.delivered = Bookmark { tide, session, partial: None, subject };
         self.delivered_early.clear();
         self.backlog.restart(self.delivered.tide);
         (self.reading_since, self.pending_tide) = (None, None);

@@ -6,11 +6,12 @@ use tidemark_crdt::{RowKey, TideNo};
 use tokio::time::Instant;
 
 use super::backlog::{Backlog, DeliveredEarly};
-use super::live::LiveQuery;
+use super::event::Subject;
+use super::live::{LiveQuery, query_id};
 use super::{Bookmark, Content, Event, HEARTBEAT_INTERVAL, Sleepers, Watch};
 use crate::admission::memory::Priority;
 use crate::read::{TYPICAL_ROW_MEMORY, wait_until_fresh};
-use crate::{Error, Pull, Replica, RequestOptions};
+use crate::{Error, Pull, ReadResult, Replica, RequestOptions};
 
 impl Replica {
     /// Watches the rows that start with `prefix`, from `resume` or else from now.
@@ -38,8 +39,9 @@ impl Replica {
     /// As [`Self::watch`], for the rows that `query` selects. One that has matched since the start and
     /// no longer does comes as if it were deleted. After a resume, so may one that never has.
     ///
-    /// To have the query's result, read it and then resume from [`Self::bookmark_at`] the tide of its
-    /// first page, in the same session.
+    /// To have the query's result, read it and then resume from [`Self::bookmark_of`] its first page,
+    /// in the same session. If `resume` is of another query, or of an index with other fields, the first
+    /// event is a [`Event::Reset`].
     pub async fn watch_query(
         &self,
         query: &Query,
@@ -51,7 +53,18 @@ impl Replica {
         }
         let live = Box::new(LiveQuery::start(&self.shared, query, options.deadline()).await?);
         let prefix = RowKey::prefix(&query.table, &query.prefix)?;
-        self.start_watch(prefix, Content::Rows, Some(live), resume, options).await
+        let subject = Subject::Query(query_id(&self.shared, query)?);
+        self.start_watch(prefix, Content::Rows, Some((live, subject)), resume, options).await
+    }
+
+    /// A bookmark from which a live `query` tells of every change after `page`, which this replica has
+    /// answered it with. Only a first page has one.
+    pub fn bookmark_of<T>(&self, query: &Query, page: &ReadResult<T>) -> Option<Bookmark> {
+        if query.after.as_deref().is_some_and(|cursor| !cursor.is_empty()) {
+            return None;
+        }
+        let subject = Subject::Query(query_id(&self.shared, query).ok()?);
+        Some(Bookmark { tide: page.version.tide(), session: page.session, partial: None, subject })
     }
 
     /// A bookmark from which a watch tells of every change after `tide`.
@@ -62,7 +75,8 @@ impl Replica {
     ) -> Result<Bookmark, Error> {
         wait_until_fresh(&self.shared, options, options.deadline()).await?;
         let version = self.shared.lock().version();
-        let bookmark = Bookmark { tide, session: self.shared.session_at(&version), partial: None };
+        let session = self.shared.session_at(&version);
+        let bookmark = Bookmark { tide, session, partial: None, subject: Subject::Any };
         (tide <= version.tide()).then_some(bookmark).ok_or(Error::BehindSession)
     }
 
@@ -70,7 +84,7 @@ impl Replica {
         &self,
         prefix: RowKey,
         content: Content,
-        mut live: Option<Box<LiveQuery>>,
+        live: Option<(Box<LiveQuery>, Subject)>,
         resume: Option<Bookmark>,
         options: &RequestOptions,
     ) -> Result<Watch, Error> {
@@ -93,8 +107,16 @@ impl Replica {
             state.version()
         };
         let session = shared.session_at(&version);
-        let is_resumed = resume.is_some();
-        let delivered = resume.unwrap_or(Bookmark { tide: version.tide(), session, partial: None });
+        let (mut live, subject) = live.map_or((None, Subject::Watch), |it| (Some(it.0), it.1));
+        let now = Bookmark { tide: version.tide(), session, partial: None, subject };
+        let (mut first, is_resumed) = match resume {
+            None => (Event::Progress { bookmark: now }, false),
+            Some(from) if [subject, Subject::Any].contains(&from.subject) => {
+                (Event::Progress { bookmark: Bookmark { subject, ..from } }, true)
+            }
+            Some(_) => (Event::Reset { bookmark: now }, false),
+        };
+        let delivered = first.bookmark_mut().clone();
         let keys = KeyRange::with_prefix(prefix.as_bytes());
         let own = version.own_segment.filter(|_| !is_resumed);
         let mut backlog = Backlog::new(shared.clone(), keys, content, delivered.tide, own);
@@ -109,9 +131,9 @@ impl Replica {
             backlog,
             sleepers: Sleepers::share(&shared.sleepers),
             sleep: None,
-            delivered: delivered.clone(),
+            delivered,
             delivered_early: DeliveredEarly::new(),
-            events: [Event::Progress { bookmark: delivered }].into(),
+            events: [first].into(),
             memory: shared.answers.empty(Priority::Background),
             row_memory: TYPICAL_ROW_MEMORY,
             next_heartbeat: Instant::now() + HEARTBEAT_INTERVAL,

@@ -7,7 +7,7 @@
 use std::io::{self, Write};
 
 use bytes::Bytes;
-use futures::{Stream, StreamExt, stream};
+use futures::{FutureExt, Stream, StreamExt, stream};
 use http::header::CACHE_CONTROL;
 use http::{HeaderName, HeaderValue};
 use serde::Serialize;
@@ -69,7 +69,8 @@ pub struct TooLarge<'a> {
 ///
 /// With `index` it is a live query, and tells only of the rows that match as in `/v1/query`. A row
 /// that has matched since the start and no longer does comes with a null `row`. After a resume, so
-/// may one that never has. A replica that lacks the index answers `unavailable`.
+/// may one that never has. If the `id` is of another query, of an index with other fields or of a token
+/// with another prefix, the first event is a `reset`. A replica that lacks the index answers `unavailable`.
 ///
 /// Each event's data has a `session`, which is also what follows the dot in an `id`. Join the latest
 /// to the client's own token with a dot, so that later calls see all that the watch has shown.
@@ -126,9 +127,14 @@ pub async fn watch(
         None => replica.watch_keys(prefix, resume, &options).await?,
     };
 
+    // Wider limits give a live query more rows, of which its client learns when it resumes.
+    let end = match is_live {
+        true => input.grant.changed().left_future(),
+        false => input.grant.withdrawn().right_future(),
+    };
     let events =
         events(replica.clone(), watch.in_shard(params.shard), params.vector, input.caller())
-            .take_until(input.grant.withdrawn());
+            .take_until(end);
     let mut response = respond("text/event-stream", Body::stream(events));
     let headers = response.headers_mut();
     headers.insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));

@@ -155,7 +155,11 @@ async fn answer(
         (true, ..) => reply(replica, replica.groups(query, options).await?, vector, groups).await,
         (_, true, _) => reply(replica, replica.sum(query, options).await?, vector, totals).await,
         (.., true) => reply(replica, replica.count(query, options).await?, vector, count).await,
-        _ => reply_with_page(replica.query_into(query, options).await?, vector),
+        _ => {
+            let page = replica.query_into(query, options).await?;
+            let bookmark = replica.bookmark_of(query, &page);
+            reply_with_page(page, bookmark, vector)
+        }
     }
 }
 

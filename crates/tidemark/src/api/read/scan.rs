@@ -3,7 +3,7 @@
 use serde::Serialize;
 use tidemark_crdt::{RowValue, Text, limits};
 use tidemark_http::{Problem, Response};
-use tidemark_replica::{JsonRows, Page, RangeScan, ReadResult, RequestKind, Scan};
+use tidemark_replica::{Bookmark, JsonRows, Page, RangeScan, ReadResult, RequestKind, Scan};
 use utoipa::ToSchema;
 
 use super::{ReadMetadata, finish_reply, json_with_rows};
@@ -26,17 +26,23 @@ pub(super) struct PageAnswer<'a> {
     /// The `after` of the next page, or null if this is the last. In reverse, it is the `before`.
     #[schema(value_type = Option<String>, required)]
     next: &'a Option<Text>,
+    /// Only on a query's first page: the `Last-Event-ID` with which a live query follows its rows.
+    #[schema(required = false, nullable = false)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    bookmark: Option<String>,
     #[serde(flatten)]
     metadata: ReadMetadata<'a>,
 }
 
 pub(super) fn reply_with_page(
     mut answer: ReadResult<Page<JsonRows>>,
+    bookmark: Option<Bookmark>,
     vector: Vector,
 ) -> Result<Response, Problem> {
     let Page { rows, too_large, next } = std::mem::take(&mut answer.value);
     let metadata = ReadMetadata::of(&answer, vector);
-    let empty = PageAnswer { rows: &[], too_large: &too_large, next: &next, metadata };
+    let bookmark = bookmark.as_ref().map(Bookmark::to_string);
+    let empty = PageAnswer { rows: &[], too_large: &too_large, next: &next, bookmark, metadata };
     let response = json_with_rows(&empty, rows);
     finish_reply(answer, response)
 }
@@ -69,5 +75,5 @@ pub async fn scan(
     let replica = replica.for_rows(scan.after.iter().chain(&before).chain([&scan.prefix]))?;
     let scan = RangeScan { scan, before, reverse: params.reverse };
     let options = input.admit(replica, RequestKind::ColdRead, &params).await?;
-    reply_with_page(replica.scan_into(&scan, &options).await?, params.vector)
+    reply_with_page(replica.scan_into(&scan, &options).await?, None, params.vector)
 }
