@@ -4,7 +4,8 @@
 //! role's files in the folder were made by Tidemark. The operating system releases the lock when
 //! the process ends, however it ends, so a restart has nothing to clean up.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::Path;
 use std::time::{Duration, Instant};
 use std::{io, thread};
@@ -26,7 +27,7 @@ impl FolderLock {
     /// another program might use too. A folder that has one of them and no mark is refused, and
     /// left unchanged.
     pub fn acquire(folder: &Path, role: &str, entries: &[&str]) -> io::Result<Self> {
-        fs::create_dir_all(folder)?;
+        create(folder)?;
         let mark = folder.join(format!("tidemark-{role}.lock"));
         let taken = entries.iter().find(|entry| folder.join(entry).symlink_metadata().is_ok());
         if let Some(entry) = taken
@@ -56,6 +57,30 @@ impl FolderLock {
     }
 }
 
+/// Creates `folder` for this user alone, unless it exists.
+fn create(folder: &Path) -> io::Result<()> {
+    folder.parent().map_or(Ok(()), fs::create_dir_all)?;
+    DirBuilder::new().recursive(true).mode(0o700).create(folder)
+}
+
+/// Creates `folder` if needed, and closes it to other users. All in it must be Tidemark's.
+pub fn make_private(folder: &Path) -> io::Result<()> {
+    create(folder)?;
+    let mode = fs::metadata(folder)?.permissions().mode();
+    if mode & 0o077 == 0 {
+        return Ok(());
+    }
+    match fs::set_permissions(folder, Permissions::from_mode(mode & !0o077)) {
+        // A container may get a new user at each start, and reach its volume through a group.
+        Err(_) if mode & 0o007 == 0 => Ok(()),
+        Err(error) if !is_disk_fault(&error) => Err(io::Error::other(format!(
+            "every user may read the rows in {}, and its mode cannot be changed: {error}",
+            folder.display()
+        ))),
+        result => result,
+    }
+}
+
 /// Whether `error` comes from a disk that is full, read-only or failing. Any other error says that
 /// the folder is the wrong one, or is in use, which only an operator can correct.
 pub fn is_disk_fault(error: &io::Error) -> bool {
@@ -79,6 +104,18 @@ mod tests {
         acquire("compactor").unwrap();
         drop(first);
         acquire("replica").unwrap();
+    }
+
+    #[test]
+    fn a_private_folder_is_closed_whether_it_is_new_or_not() {
+        let folder = tempfile::tempdir().unwrap();
+        let [old, new] = ["old", "new"].map(|name| folder.path().join(name));
+        fs::create_dir(&old).unwrap();
+        fs::set_permissions(&old, Permissions::from_mode(0o755)).unwrap();
+        for folder in [old, new] {
+            make_private(&folder).unwrap();
+            assert_eq!(fs::metadata(folder).unwrap().permissions().mode() & 0o777, 0o700);
+        }
     }
 
     #[test]

@@ -19,7 +19,7 @@ use object_store::{
     ObjectStore, ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
 };
 use tidemark_bucket::{Bucket, Env, ObjectKey, Prefix};
-use tidemark_folder::{FolderLock, is_disk_fault};
+use tidemark_folder::{FolderLock, is_disk_fault, make_private};
 use tokio::sync::{Mutex, oneshot};
 
 use super::timed_disk::{OTHER_TIMEOUT, TimedDisk, within};
@@ -68,7 +68,7 @@ pub(crate) async fn open_disk(
 
 /// Opens `folder` as a store, and creates it if needed.
 fn open(folder: &std::path::Path) -> io::Result<LocalFileSystem> {
-    fs::create_dir_all(folder)?;
+    make_private(folder)?;
     remove_unknown_files(folder, "")?;
     Ok(LocalFileSystem::new_with_prefix(folder)?.with_automatic_cleanup(false))
 }

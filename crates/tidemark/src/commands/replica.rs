@@ -78,6 +78,7 @@ pub struct Args {
 
 impl Args {
     pub fn run(self) -> Result<()> {
+        process::keep_files_private();
         let Self { name, region, hold, indexes, memory, disk, push_gap, tide_gap, .. } = self;
         let answer_memory = self.server.max_bytes;
         let config = Config {

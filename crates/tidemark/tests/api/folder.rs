@@ -1,13 +1,14 @@
 //! What a start does to the folder that `--data` names.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use tidemark_lab::cluster::{Cluster, Node};
 use tokio::process::Command;
 
 use crate::client::Client;
-use crate::{BINARY, FIRST, config, set, start};
+use crate::{BINARY, FIRST, config, eventually, set, start};
 
 /// Runs a command that must refuse to start, and returns what it says.
 async fn refusal(arguments: &str, data: &Path) -> String {
@@ -44,6 +45,18 @@ async fn a_replica_leaves_the_files_of_other_programs_alone() {
         Client::of(&cluster, FIRST).write(&[set("k", 1)]).await.ok();
         assert_unchanged(&cluster.data_dir(FIRST), &theirs);
     }
+}
+
+#[tokio::test]
+async fn a_start_closes_the_rows_to_other_users() {
+    let (cluster, _) = start(1, &[]).await;
+    let rows = cluster.data_dir(FIRST).join("tidemark-cache");
+    let is_closed =
+        async || fs::metadata(&rows).is_ok_and(|it| it.permissions().mode() & 0o77 == 0);
+    eventually("a new folder is closed", is_closed).await;
+    fs::set_permissions(&rows, fs::Permissions::from_mode(0o755)).unwrap();
+    cluster.restart(FIRST).await.unwrap();
+    eventually("an old folder is closed", is_closed).await;
 }
 
 #[tokio::test]
