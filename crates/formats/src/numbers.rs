@@ -3,6 +3,7 @@
 //! Types go by column. One cell such as `00123` makes its whole column text, so that `10123` is text too.
 
 use std::io;
+use std::ops::RangeInclusive;
 
 use crate::{Notes, bad_line};
 
@@ -10,6 +11,7 @@ use crate::{Notes, bad_line};
 const MAX_WHOLE_DIGITS: usize = 15;
 /// The room around a number for its sign and a unit, such as ` EUR`.
 const MAX_UNIT_BYTES: usize = 6;
+const TELEPHONE_DIGITS: RangeInclusive<usize> = 7..=15;
 const MAX_QUOTED_CHARS: usize = 40;
 const SIGNS: [char; 3] = ['+', '-', '\u{2212}'];
 const MINUS_SIGNS: [char; 2] = ['-', '\u{2212}'];
@@ -57,6 +59,15 @@ fn is_surely_number(cell: &str) -> bool {
     has_fraction || cell.trim_start_matches('+').contains(SIGNS)
 }
 
+/// Whether `cell` has the form of an international telephone number: `+4930123456`, or `+49.30123456`,
+/// which a longitude has too.
+fn may_be_telephone(cell: &str) -> bool {
+    let Some(rest) = cell.strip_prefix('+') else { return false };
+    let (country, number) = rest.split_once('.').unwrap_or(("", rest));
+    let is_digits = country.bytes().chain(number.bytes()).all(|it| it.is_ascii_digit());
+    is_digits && country.len() <= 3 && TELEPHONE_DIGITS.contains(&(country.len() + number.len()))
+}
+
 /// Whether `cell` is as `1.250`, which is 1250 where the decimal mark is a comma.
 pub(crate) fn may_have_thousands_point(cell: &str) -> bool {
     let Some((whole, fraction)) = cell.trim_start_matches(SIGNS).split_once('.') else {
@@ -100,6 +111,10 @@ pub(crate) struct Evidence {
     /// A number that may be text makes its column text, unless another cell is surely a number.
     may_be_text: Option<String>,
     has_sure_number: bool,
+    /// The first cells that may be telephone numbers, without a point and with one.
+    telephones: [Option<(u64, String)>; 2],
+    /// Whether a cell is surely a number, and cannot be a telephone number.
+    has_other_sure_number: bool,
     not_with_point: Option<String>,
     not_with_comma: Option<String>,
     /// A mark before three digits may also separate thousands, and so shows nothing.
@@ -153,6 +168,12 @@ impl Evidence {
             self.may_be_text.get_or_insert_with(example);
         }
         self.has_sure_number |= is_surely_number(cell);
+        if may_be_telephone(cell) {
+            let first = &mut self.telephones[usize::from(cell.contains('.'))];
+            first.get_or_insert_with(|| (line, cell.into()));
+        } else {
+            self.has_other_sure_number |= is_surely_number(cell);
+        }
         self.has_comma_notation |= is_of_comma_notation(cell);
         self.has_sure_comma |= cell.trim_end_matches(',').contains(',')
             && !may_have_thousands_point(&cell.replace(',', "."));
@@ -167,6 +188,30 @@ impl Evidence {
         self.not_with_comma.is_none() && self.has_sure_comma
     }
 
+    /// For a column of numbers. Fails if only a cell such as `+1.4155551234` makes them so, and others
+    /// look like telephone numbers too.
+    fn check_for_telephones(&self, name: &str, notes: &mut Notes) -> io::Result<()> {
+        match &self.telephones {
+            [Some(_), Some((line, cell))] if !self.has_other_sure_number => Err(bad_line(
+                *line,
+                format!(
+                    "`{cell}` in the column `{name}` may be a telephone number or have a fraction; \
+                     write it as {} or as {}",
+                    cell.replace('.', ""),
+                    &cell[1..]
+                ),
+            )),
+            [Some((line, cell)), _] | [_, Some((line, cell))] => {
+                notes(format!(
+                    "The column `{name}` is read as numbers, which keep no `+` as telephone numbers \
+                     need: line {line} has `{cell}`."
+                ));
+                Ok(())
+            }
+            [None, None] => Ok(()),
+        }
+    }
+
     /// The mark of the column `name` if it holds numbers. Fails if those could be read in two ways.
     pub fn verdict(
         self,
@@ -176,6 +221,7 @@ impl Evidence {
     ) -> io::Result<Option<DecimalMark>> {
         let doubt = self.may_be_text.as_ref().filter(|_| !self.has_sure_number);
         let Some(example) = self.not_with_point.as_ref().or(doubt) else {
+            self.check_for_telephones(name, notes)?;
             return match self.unsure_point.filter(|_| !self.has_sure_point) {
                 Some((line, cell)) if file.doubts_points => Err(bad_line(
                     line,

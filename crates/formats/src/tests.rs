@@ -380,6 +380,21 @@ fn a_column_of_numbers_is_read_as_such_or_a_note_names_the_cell() {
 }
 
 #[test]
+fn telephone_numbers_never_lose_their_plus_silently() {
+    let column = |cells: [&str; 2]| format!("id,n\na,{}\nb,{}\n", cells[0], cells[1]);
+    let error = convert(column(["+4930123456", "+1.4155551234"]), &csv()).unwrap_err();
+    assert!(error.contains("write it as +14155551234 or as 1.4155551234"), "{error}");
+    assert_eq!(
+        rows(column(["+4930123456", "+14155551234"]), &csv())[1]["registers"]["n"],
+        "+14155551234"
+    );
+    for cells in [["+44.2071234567", "+1.4155551234"], ["+4930123456", "-5"]] {
+        assert!(notes(&column(cells), &csv()).contains("keep no `+`"), "{cells:?}");
+    }
+    assert_eq!(notes(&column(["+2.5", "+151.25"]), &csv()), "");
+}
+
+#[test]
 fn a_row_comes_out_on_the_line_where_its_record_began() {
     for end in ["\n", "\r\n", "\r"] {
         let text = "title\nid,note\n\n1,\"two\nlines\"\n2,x".replace('\n', end);
