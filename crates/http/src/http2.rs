@@ -17,8 +17,8 @@ use futures::stream::{self, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
 use h2::server::{Builder, SendResponse};
 use h2::{Reason, RecvStream, SendStream};
-use http::header::{CONNECTION, CONTENT_LENGTH, HOST};
-use http::{HeaderValue, Method};
+use http::header::{CONNECTION, CONTENT_LENGTH, DATE, EXPECT, HOST};
+use http::{HeaderValue, Method, StatusCode};
 use http_body_util::BodyExt;
 use hyper::body::Body as _;
 use parking_lot::Mutex;
@@ -29,6 +29,7 @@ use tokio::task::coop;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::connection::{BUFFER_SIZE, Connection, LINGER_TIMEOUT, Peer, head_too_large, hold_back};
+use super::date;
 use super::gated_reader::{GatedReader, Passed, ReadGate};
 use super::outgoing::{Collector, Outgoing};
 use super::pings::Pings;
@@ -308,11 +309,22 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send, T: Handler> Http2Connection<'_, S
             is_cancelled: &is_cancelled,
             pings: Some(&self.pings),
         };
+        let expect = request.as_ref().and_then(|it| it.headers().get(EXPECT));
+        let waits = expect.is_some_and(|it| it.as_bytes().eq_ignore_ascii_case(b"100-continue"));
+        // This is polled second, so a request that is refused at once need not send its body.
+        let reset = async {
+            if waits && is_post && !is_whole {
+                let mut proceed = http::Response::new(());
+                *proceed.status_mut() = StatusCode::CONTINUE;
+                reply.lock().send_informational(proceed).ok();
+            }
+            poll_fn(|context| reply.lock().poll_reset(context)).await
+        };
         let response = match request {
             Some(request) => tokio::select! {
                 biased;
                 response = self.handler.answer(request, &peer) => response,
-                _ = poll_fn(|context| reply.lock().poll_reset(context)) => return Some(()),
+                _ = reset => return Some(()),
             },
             None => {
                 self.connection.defer();
@@ -338,6 +350,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send, T: Handler> Http2Connection<'_, S
         if let Some(length) = body.size_hint().exact() {
             head.headers.insert(CONTENT_LENGTH, length.into());
         }
+        head.headers.extend(date::now().map(|now| (DATE, now)));
         let head = http::Response::from_parts(head, ());
         let stream = reply.lock().send_response(head, !wants_body).ok()?;
         if wants_body {

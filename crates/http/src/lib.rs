@@ -24,6 +24,7 @@ pub mod bearer;
 mod body;
 mod budget;
 mod connection;
+mod date;
 mod gated_reader;
 mod http2;
 mod listener;
