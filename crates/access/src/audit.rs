@@ -11,14 +11,16 @@ use std::sync::{Arc, mpsc};
 use std::time::SystemTime;
 
 use anyhow::{Context, Result};
+use parking_lot::Mutex;
 use serde::Serialize;
 use serde_json::value::{RawValue, to_raw_value};
 use tidemark_api::{Code, Outcome};
-use tidemark_crdt::{Change, Op, Position};
+use tidemark_crdt::{Batch, Change, Op, Position, RowKey};
 use tidemark_http::{Budget, Permit, Problem};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 
+use crate::audit_denials::Denials;
 use crate::audit_writer::{Health, Job, count_failure, end_torn_line, run_jobs};
 use crate::tokens::Grant;
 
@@ -28,6 +30,10 @@ const MAX_QUEUED_SIZE: usize = 32 << 20;
 const MAX_REFUSED_SIZE: usize = 4 << 10;
 /// About the bytes of a line, without its rows and its token's name.
 const LINE_OVERHEAD: usize = 160;
+/// No token can have this name, since it has spaces.
+const NO_TOKEN: &str = "no valid token";
+/// On a disk that is nearly full, all denials together have the share of one token, under this id.
+const DENIALS: u64 = 0;
 
 /// A file of audit records.
 pub struct AuditLog {
@@ -35,6 +41,7 @@ pub struct AuditLog {
     jobs: mpsc::Sender<Job>,
     queued: Budget,
     health: Arc<Health>,
+    denials: Mutex<Denials>,
 }
 
 /// A write whose outcome is logged when this is dropped. That is `unknown` unless it was set, since
@@ -69,6 +76,16 @@ struct Line<'a> {
     rows: &'a RawValue,
     #[serde(skip_serializing_if = "Option::is_none")]
     omitted_ops: Option<usize>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    omitted_requests: Option<u64>,
+}
+
+impl Line<'_> {
+    fn encode(&self) -> Vec<u8> {
+        let mut text = serde_json::to_vec(self).expect("these are strings and numbers");
+        text.push(b'\n');
+        text
+    }
 }
 
 #[derive(Serialize)]
@@ -89,7 +106,8 @@ impl AuditLog {
         std::thread::Builder::new()
             .name("audit".into())
             .spawn(move || run_jobs(file, &queue, &reported))?;
-        Ok(Self { path: path.into(), jobs, queued: Budget::new(MAX_QUEUED_SIZE), health })
+        let queued = Budget::new(MAX_QUEUED_SIZE);
+        Ok(Self { path: path.into(), jobs, queued, health, denials: Mutex::default() })
     }
 
     /// Fails while the file hangs, or its last line could not be written.
@@ -108,10 +126,39 @@ impl AuditLog {
         self.append(Vec::new(), self.queued.empty()).await.ok();
     }
 
-    /// Starts the record of a write of `ops`. It names rows and fields, but no values. Fails if the
+    /// Notes a write that was refused with `code` before its body was read, since it had no `grant`, or
+    /// one that may only read. Anyone can send those, so each token gets one line a second, and so do
+    /// all requests without one together.
+    pub fn record_denial(&self, grant: Option<&Grant>, code: Code) {
+        let Some(omitted) = self.denials.lock().admit(grant.map(|it| it.id), Instant::now()) else {
+            return;
+        };
+        let line = Line {
+            time: now(),
+            id: &new_id(),
+            token: grant.map_or(NO_TOKEN, |it| &it.name),
+            event: Event::Refused { code },
+            rows: &encode_rows([], []),
+            omitted_ops: None,
+            omitted_requests: Some(omitted).filter(|&count| count > 0),
+        };
+        let line = line.encode();
+        let has_room = self.health.space.lock().take(DENIALS, line.len() as u64);
+        if has_room && let Some(permit) = self.queued.take(line.len()) {
+            drop(self.append(line, permit));
+        }
+    }
+
+    /// Starts the record of the write of `batch`. It names rows and fields, but no values. Fails if the
     /// token has used its share of a disk that is nearly full.
-    pub fn record<'a>(&'a self, grant: &'a Grant, ops: &[Op]) -> Result<AuditedWrite<'a>, Problem> {
-        let rows = encode_rows(ops);
+    pub fn record<'a>(
+        &'a self,
+        grant: &'a Grant,
+        batch: &Batch,
+    ) -> Result<AuditedWrite<'a>, Problem> {
+        let tested = batch.named_rows().skip(batch.ops().len());
+        let forbidden = Vec::from_iter(tested.filter(|row| grant.scope.check(row).is_err()));
+        let (ops, rows) = (batch.ops(), encode_rows(batch.ops(), forbidden.iter().copied()));
         let size = 2 * (LINE_OVERHEAD + grant.name.len() + rows.get().len());
         if grant.must_share() && !self.health.space.lock().take(grant.id, size as u64) {
             self.check()?;
@@ -119,9 +166,10 @@ impl AuditLog {
         }
         Ok(AuditedWrite {
             log: self,
-            id: format!("{:016x}", rand::random::<u64>()),
+            id: new_id(),
             grant,
-            excerpt: (rows.get().len() > MAX_REFUSED_SIZE).then(|| excerpt(grant, ops)),
+            excerpt: (rows.get().len() > MAX_REFUSED_SIZE)
+                .then(|| excerpt(grant, ops, forbidden.first().copied())),
             rows,
             has_attempt: false,
             outcome: Event::Unknown,
@@ -168,14 +216,13 @@ impl AuditedWrite<'_> {
     }
 
     fn log(&self, event: Event) -> Result<oneshot::Receiver<()>, Problem> {
-        let time = humantime::format_rfc3339_millis(SystemTime::now()).to_string();
         let (rows, omitted_ops) = match (event, &self.excerpt) {
             (Event::Refused { .. }, Some((rows, omitted))) => (rows, Some(*omitted)),
             _ => (&self.rows, None),
         };
-        let line = Line { time, id: &self.id, token: &self.grant.name, event, rows, omitted_ops };
-        let mut line = serde_json::to_vec(&line).expect("these are strings and numbers");
-        line.push(b'\n');
+        let (time, id, token) = (now(), &self.id, &self.grant.name);
+        let line =
+            Line { time, id, token, event, rows, omitted_ops, omitted_requests: None }.encode();
         let permit = self.room_in_queue(line.len())?;
         Ok(self.log.append(line, permit))
     }
@@ -208,19 +255,35 @@ fn refusal() -> Problem {
     Problem::new(Code::NotReady, "this replica cannot write its audit log; use another")
 }
 
-fn encode_rows<'a>(ops: impl IntoIterator<Item = &'a Op>) -> Box<RawValue> {
+fn now() -> String {
+    humantime::format_rfc3339_millis(SystemTime::now()).to_string()
+}
+
+fn new_id() -> String {
+    format!("{:016x}", rand::random::<u64>())
+}
+
+/// The rows of `ops`, and some that the write has `tested`.
+fn encode_rows<'a>(
+    ops: impl IntoIterator<Item = &'a Op>,
+    tested: impl IntoIterator<Item = &'a RowKey>,
+) -> Box<RawValue> {
     let mut rows = BTreeMap::<_, Vec<_>>::new();
     for op in ops {
         rows.entry(&op.row).or_default().push(describe(&op.change));
+    }
+    for row in tested {
+        rows.entry(row).or_default().push("if".into());
     }
     let rows = rows.into_iter().map(|(row, ops)| Row { table: row.table(), key: row.key(), ops });
     to_raw_value(&Vec::from_iter(rows)).expect("these are strings")
 }
 
-/// The first operation that is beyond the token's limits, or else the first of all.
-fn excerpt(grant: &Grant, ops: &[Op]) -> (Box<RawValue>, usize) {
+/// The first operation that is beyond the token's limits, or else the first of all, and a row that
+/// was `tested` beyond them.
+fn excerpt(grant: &Grant, ops: &[Op], tested: Option<&RowKey>) -> (Box<RawValue>, usize) {
     let forbidden = ops.iter().find(|op| grant.scope.check(&op.row).is_err());
-    (encode_rows(forbidden.or(ops.first())), ops.len() - 1)
+    (encode_rows(forbidden.or(ops.first()), tested), ops.len() - 1)
 }
 
 fn describe(change: &Change) -> String {

@@ -118,7 +118,7 @@ pub async fn write(
     let (batch, key) = (parse_json::<WriteRequest>(&body)?.into_batch()?, input.write_key()?);
     drop(body);
 
-    let mut record = audit.map(|log| log.record(input.grant, batch.ops())).transpose()?;
+    let mut record = audit.map(|log| log.record(input.grant, &batch)).transpose()?;
     let answer = async {
         let replica = replica.for_rows(batch.named_rows())?;
         if let Some(record) = &mut record {

@@ -23,7 +23,7 @@ fn column(lines: &[Value], name: &str) -> Value {
 #[tokio::test]
 async fn it_says_which_token_wrote_which_rows_across_a_rotation() {
     let dir = tempfile::tempdir().unwrap();
-    let tokens = file(dir.path(), "tokens", "write secret-1 name=acme prefix=a\nwrite secret-2");
+    let tokens = file(dir.path(), "tokens", "write secret-1 name=acme prefix=a\nwrite secret-2\n");
     let (log, rotated) = (file(dir.path(), "audit", ""), dir.path().join("audit.1"));
     let (cluster, nobody) = start(1, &["--token-file", &tokens, "--audit-log", &log]).await;
     let acme = nobody.with_token("secret-1").with("Idempotency-Key", "secret-key");
@@ -97,6 +97,24 @@ async fn a_write_that_cannot_be_logged_is_refused() {
     assert_eq!(client.keys().await, ["logged"]);
     eventually("the outcome is logged", async || lines(&log).len() == 3).await;
     assert_eq!(column(&lines(&log), "event"), json!(["refused", "attempt", "saved"]));
+}
+
+#[tokio::test]
+async fn it_has_the_writes_that_no_token_allowed() {
+    let dir = tempfile::tempdir().unwrap();
+    let tokens = file(dir.path(), "tokens", "write acme prefix=a/\nread eyes name=viewer\n");
+    let log = file(dir.path(), "audit", "");
+    let (_cluster, nobody) = start(1, &["--token-file", &tokens, "--audit-log", &log]).await;
+    nobody.with_token("guess").write(&[set("a/1", 1)]).await.refused(401, "unauthenticated");
+    nobody.with_token("eyes").write(&[set("a/1", 1)]).await.refused(403, "forbidden");
+    let probe = json!({"ops": [set("a/1", 1)], "if_exists": [{"table": "t", "key": "b/1"}]});
+    nobody.with_token("acme").post("/v1/write", probe.to_string()).await.refused(403, "forbidden");
+
+    eventually("all are logged", async || lines(&log).len() == 3).await;
+    let lines = lines(&log);
+    assert_eq!(column(&lines, "token"), json!(["no valid token", "viewer", "line 1"]));
+    assert_eq!(column(&lines, "code"), json!(["unauthenticated", "forbidden", "forbidden"]));
+    assert_eq!(lines[2]["rows"][1], json!({"table": "t", "key": "b/1", "ops": ["if"]}));
 }
 
 #[tokio::test]
