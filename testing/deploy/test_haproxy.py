@@ -188,6 +188,11 @@ def test_every_query_reaches_the_only_replica_with_the_index(cluster, spawn, hos
     wait_for_index(cluster.urls[host])
     with traffic(balancer, QUERY):
         pass
+    table, index = (json.loads(QUERY[1])[name] for name in ("table", "index"))
+    for source in SOURCES:
+        with balancer.connect(source) as connection:
+            connection.request("GET", f"/v1/tables/{table}/watch?prefix=&index={index}")
+            assert connection.getresponse().status == 200
     cluster.cut(host)
     balancer.wait_for("DOWN", "writes", host)
     with traffic(balancer, QUERY):
