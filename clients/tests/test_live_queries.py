@@ -1,13 +1,14 @@
 """A query's result that a client keeps current."""
 
 import json
+import subprocess
 import threading
 from collections.abc import Iterator
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from typing import Any
 
 import pytest
-from cluster import Cluster
+from cluster import ROOT, Cluster
 
 from tidemark import Change, Client, ReadFailed, Reset, RowId
 
@@ -97,3 +98,8 @@ def test_a_reset_reads_the_rows_again(resetting_replica: str, connect: type[Clie
         event = next(live)
         assert isinstance(event, Change)
         assert (event.key, event.row, list(live.rows)) == ("new", None, [])
+
+
+def test_a_javascript_call_keeps_the_options_that_it_began_with(cluster: Cluster) -> None:
+    urls = cluster.start(1, "--hold=all", "--index=t.i=depot", latency="none")
+    subprocess.run(["node", ROOT / "clients/typescript/test/options.js", *urls], check=True)

@@ -154,7 +154,11 @@ async fn test_sequentially(
 
 /// Tests that a listing shows the stored object `key`. One that fails proves nothing.
 async fn test_listing(bucket: &Bucket, key: ObjectKey) -> Result<(), InitError> {
-    match bucket.list(Prefix::Scratch, usize::MAX).await {
+    // Only an endpoint can put objects under other names.
+    if bucket.address_hash().is_none() {
+        return Ok(());
+    }
+    match bucket.for_database(Bucket::PRIVATE).list(Prefix::Scratch, usize::MAX).await {
         Ok(listed) if !listed.iter().any(|object| object.key == key) => {
             Err(InitError::UnsafeStore(
                 "it does not list an object that was just written; check the endpoint".into(),

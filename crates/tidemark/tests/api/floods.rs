@@ -415,7 +415,7 @@ async fn an_http_2_scraper_without_a_token_gets_nothing_after_it_is_told_to_reco
 #[tokio::test]
 async fn the_unfinished_bodies_of_a_limited_token_leave_room_for_those_of_another() {
     let dir = tempfile::tempdir().unwrap();
-    let tokens = crate::file(dir.path(), "tokens", "write a prefix=a\nwrite b prefix=b");
+    let tokens = crate::file(dir.path(), "tokens", "write a prefix=a\nwrite b prefix=b\n");
     let (_cluster, nobody) = crate::start(1, &["--token-file", &tokens, "--max-bytes=1MiB"]).await;
     let greedy = nobody.with_token("a");
     let write = greedy.request("POST", "/v1/write?timeout_ms=30000", vec![b' '; 80 << 10]);

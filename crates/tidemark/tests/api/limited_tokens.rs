@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use futures::future::join_all;
 use serde_json::{Value, json};
 use tidemark_lab::cluster::{Cluster, Extras, Node};
@@ -187,9 +189,11 @@ async fn a_search_finds_counts_and_points_to_only_the_own_rows() {
                 if asked["after"].is_null() {
                     break;
                 }
-                // A cursor that stood at another customer's row would skip that row.
-                let rest = query(&root, json!({"index": "f", "after": asked["after"]})).await;
-                assert_eq!(rest.ok_keys()[0], "globex/1");
+                // A cursor is an entry and a checksum. It must not stand at another customer's row.
+                let cursor = URL_SAFE_NO_PAD.decode(asked["after"].as_str().unwrap()).unwrap();
+                assert!(cursor[..cursor.len() - 4].ends_with(found.last().unwrap().as_bytes()));
+                let wider = query(&root, json!({"index": "f", "after": asked["after"]})).await;
+                wider.problem(400, "invalid");
             }
             assert_eq!(found, own, "{asked}");
         }

@@ -2,12 +2,12 @@
 
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde_json::{Value, json};
-use tidemark_lab::cluster::Cluster;
+use tidemark_lab::cluster::{Cluster, Extras};
 
 use crate::client::Client;
 use crate::queries::{query, until_ready};
 use crate::watch::Listener;
-use crate::{SECOND, set, start};
+use crate::{FIRST, SECOND, file, reload, set, start};
 
 async fn start_with_index() -> (Cluster, Client, Client) {
     let (cluster, first) = start(2, &["--hold=all", "--index=t.f=f"]).await;
@@ -76,6 +76,63 @@ async fn a_live_query_goes_on_from_the_tide_of_a_query_on_another_replica() {
     second.write(&[set("the end", "held")]).await.ok();
     let expected = [("a".to_owned(), false), ("b".to_owned(), true)];
     assert_eq!(changes_before("the end", &mut listener).await, expected);
+}
+
+/// The first event of the live query of `held`, from `bookmark`, once a row has entered it.
+async fn first_event(client: &Client, bookmark: &str, key: &str) -> String {
+    let resuming = client.with("Last-Event-ID", bookmark);
+    let mut listener = Listener::start(&resuming, &equals(json!(["held"]))).await;
+    client.write(&[set(key, "held")]).await.ok();
+    listener.next().await.unwrap().0
+}
+
+#[tokio::test]
+async fn a_bookmark_of_other_values_or_of_an_index_with_other_fields_gets_a_reset() {
+    let (cluster, first) = start(2, &["--hold=all"]).await;
+    let with_index = async |node, index: &str| {
+        cluster.set_extras(node, Extras::args([index]));
+        cluster.restart(node).await.unwrap();
+        cluster.wait_ready(node).await.unwrap();
+        until_ready(&Client::of(&cluster, node)).await;
+        Client::of(&cluster, node)
+    };
+    with_index(FIRST, "--index=t.f=f").await;
+    let second = with_index(SECOND, "--index=t.f=f").await;
+    let bookmark_of = async |value| {
+        let page = query(&first, json!({"index": "f", "equals": [value]})).await.ok();
+        page["bookmark"].as_str().unwrap().to_owned()
+    };
+    let held = bookmark_of("held").await;
+    assert_eq!(first_event(&second, &held, "a").await, "change");
+    assert_eq!(first_event(&second, &bookmark_of("gone").await, "b").await, "reset");
+
+    let second = with_index(SECOND, "--index=t.f=f,g").await;
+    assert_eq!(first_event(&second, &held, "c").await, "reset");
+}
+
+#[tokio::test]
+async fn nothing_resumes_across_a_change_of_the_tokens_prefix() {
+    let dir = tempfile::tempdir().unwrap();
+    let tokens =
+        |prefix| file(dir.path(), "tokens", &format!("admin root\nwrite acme prefix={prefix}\n"));
+    let flags = ["--hold=all", "--index=t.f=f", "--token-file", &tokens("a/eu/")];
+    let (cluster, nobody) = start(1, &flags).await;
+    until_ready(&nobody.with_token("root")).await;
+    let acme = nobody.with_token("acme");
+    for prefix in ["a/", "a/eu/"] {
+        let mut listener = Listener::start(&acme, &equals(json!(["held"]))).await;
+        let saved = acme.write(&[set("a/eu/1", "held"), set("a/eu/2", "held")]).await.ok();
+        listener.change(|_| true).await;
+        let page = query(&acme.after(&saved), json!({"index": "f", "limit": 1})).await.ok();
+        let next_page = async || query(&acme, json!({"index": "f", "after": page["next"]})).await;
+        next_page().await.ok();
+
+        tokens(prefix);
+        reload(&cluster, FIRST).await;
+        while listener.next().await.is_some() {}
+        assert_eq!(first_event(&acme, &listener.last_id, "a/eu/3").await, "reset");
+        next_page().await.problem(400, "invalid");
+    }
 }
 
 #[tokio::test]

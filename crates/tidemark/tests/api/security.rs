@@ -196,7 +196,7 @@ fn an_unsafe_or_broken_setting_stops_the_start() {
         assert!(!output.status.success());
         String::from_utf8(output.stderr).unwrap()
     };
-    let loopback = "--listen=127.0.0.1:0";
+    let (loopback, weak) = ("--listen=127.0.0.1:0", file(dir.path(), "weak", "admin hunter2\n"));
     for role in [&["replica", "--name=a", "--region=b"][..], &["compactor"]] {
         for (flags, advice) in [
             (&["--listen=0.0.0.0:0"][..], "--token-file"),
@@ -204,6 +204,7 @@ fn an_unsafe_or_broken_setting_stops_the_start() {
             // An address of no machine: it passes the loopback rule, and then cannot be bound.
             (&["--listen=192.0.2.1:7400", "--insecure"], "cannot listen on"),
             (&[loopback, "--token-file", &junk], "line 1"),
+            (&["--listen=0.0.0.0:0", "--token-file", &weak], "fewer than 16 characters"),
             (&[loopback, "--tls-cert", &junk], "--tls-key"),
             (&[loopback, "--tls-cert", &junk, "--tls-key", &junk], "no certificate"),
             (&[loopback], "s3://name/prefix"),
