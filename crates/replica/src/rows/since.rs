@@ -213,7 +213,9 @@ async fn pass_shown_writes(
                 let of_row = write.effective_ops().filter(|op| op.row == *row);
                 of_row.map(move |op| (op, &**write, shown.log))
             });
-            if gather_rows(tide.header.tide, ops.collect()).next().map(|it| it.1) != Some(delta) {
+            if gather_rows(tide.header.tide, ops.collect(), drop).next().map(|it| it.1)
+                != Some(delta)
+            {
                 return Ok(None);
             }
         }
