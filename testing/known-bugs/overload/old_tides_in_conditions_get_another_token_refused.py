@@ -1,0 +1,63 @@
+"""One customer's writes with `not_deleted_since` of a read from minutes ago get another customer's
+writes and cached reads refused.
+
+Promises: S7 (tokens take turns at the CPU, so a flood gets 429 itself) and R15 (however many writes
+wait, cached reads keep their turns).
+
+There is no fault, and all settings are the defaults. Acme has 16 busy rows. 400 of its clients
+write to them, and test that none was deleted since a read of two minutes ago. Bolt sends one write
+and one read at a time. The cost grows until the read is five minutes old.
+
+Cause: `unseen_deletes` (crates/replica/src/state/layers/deletes.rs) opens a block of every tide
+since then that has the row, for each condition and under the replica's lock. So one small write
+takes tens of milliseconds. `Queues` (admission/cpu/queues.rs) has already released a round of 16
+such writes, which go first as `postponed`. `shed` refuses whatever has waited 250 ms, whichever
+token sent it.
+
+It fails if over 5% of bolt's calls are refused or time out.
+
+Control: CONTROL=1 tests the tide of a new read. Acme then gets many times as many writes through,
+and none of bolt's calls fails."""
+
+import time
+
+from _customers import CONTROL, Customer, many, repeat, summary, token_flag
+from rig import Rig, op, premise, verdict
+
+ROWS, AGE, SECONDS = [f"acme/{it}" for it in range(16)], 115, 20
+
+rig = Rig("none", limit=175)
+rig.init()
+rig.compactor("compactor")
+replica = rig.replica("replica", "us-east", token_flag(rig)).ready(60)
+acme, bolt = Customer(replica, "acme"), Customer(replica, "bolt")
+bolt.save([op("set", "bolt/1", "v", value=1)])
+
+
+def read_tide():
+    return acme.get(ROWS[0], "pull=strong")[1]["version"]["tide"]
+
+
+def update():
+    return acme.write(
+        [op("set", key, "route", value=[time.time(), key] + ["SYD"] * 1000) for key in ROWS]
+    )
+
+
+old = read_tide()
+repeat(update, time.time() + AGE, 0.005, threads=3)()
+tests = [
+    {"table": "t", "key": key, "not_deleted_since": read_tide() if CONTROL else old} for key in ROWS
+]
+body = {"ops": [op("incr", key, "scans", by=1) for key in ROWS], "if": tests}
+premise(acme.call("/v1/write", body)[0] == 200, "the conditions hold")
+
+end, acmes = time.time() + SECONDS, many(replica, "acme", "/v1/write", body, 400, SECONDS)
+writes = repeat(lambda: bolt.write([op("incr", "bolt/1", "n", by=1)]), end, 0.05)
+reads = repeat(lambda: bolt.get("bolt/1"), end, 0.05)
+print("acme:", summary(acmes()))
+calls = writes() + reads()
+failed = sum(status != 200 for status, _, _ in calls)
+verdict(
+    failed > len(calls) / 20, f"bolt's writes: {summary(writes())}; its reads: {summary(reads())}"
+)
