@@ -126,7 +126,9 @@ def test_no_key_is_sent_to_a_proxy_before_a_replica_has_told_the_time(
                 self.send_error(503)
                 return
             saved = b'{"saved":{"log":1,"seq":1},"session":"s","replayed":false}'
-            invalid = b'{"code":"invalid","detail":"","outcome":"refused","clock":4e9,"home":1}'
+            invalid = (
+                b'{"code":"invalid","detail":"","outcome":"refused","clock":4000000050,"home":1}'
+            )
             status, body = (200, saved) if keys[-1] else (400, invalid)
             self.send_response_only(status)
             self.send_header("Content-Length", str(len(body)))

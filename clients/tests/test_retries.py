@@ -137,7 +137,7 @@ def test_the_first_key_has_a_replicas_time(connect: type[Client], first_is_down:
 
     def clock() -> float:
         time.sleep(0 if first_is_down else 1.5)
-        return 4e9
+        return 4e9 + 50
 
     keys: list[str] = []
     with replica(lambda: None, keys, clock) as url, socket.socket() as down:

@@ -321,7 +321,7 @@ def if_exists(j, h):
 
 def row_deleted(j, h):
     """A strong write gets this only for a delete that came after its arrival. Any other needs
-    a dated key, and a delete that came two seconds after the time in that."""
+    a dated key, and a delete or an expiry two seconds after the time in that."""
     for no in h.copies:
         if decision(no) != "row_deleted":
             continue
@@ -345,13 +345,18 @@ def row_deleted(j, h):
             o.lease == w.lease and (o.deadline or INF) < h.run.wall + no.t1
             for o in h.writes.values()
         )
-        delayed = (w.key or "").startswith("tidemark:") and any(
+        is_dated = (w.key or "").startswith("tidemark:")
+        delayed = is_dated and any(
             not h.token_covers(c, d) and (h.wrong_clocks or h.run.wall + d.acked >= w.born + 2)
             for c in w.copies
-            if c.sent is not None and c.t0 < no.t1 and not w.if_exists
+            if c.sent is not None and c.t0 < no.t1
             for d in gone
         )
-        has_cause = raced or delayed or (pulled and due)
+        has_cause = (
+            raced
+            or delayed
+            or ((pulled or (is_dated and h.run.wall + no.t1 >= w.born + 2)) and due)
+        )
         if no.status != 422 or not history.refused(no) or not has_cause:
             j.broke(
                 "D22",

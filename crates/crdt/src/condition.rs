@@ -152,8 +152,10 @@ impl Precondition {
         }
         let rows = BTreeSet::from_iter(self.named_rows(ops));
         // A delete that such a write has not seen overrules it, so a busy row need not hold it up.
+        // But nothing overrules a delete.
+        let deletes = ops.iter().any(|op| op.change == Change::Delete);
         let tests_deletes = |it: &Condition| it.test.is_of_deletes();
-        let needs_none = rows.len() == 1 && self.conditions().iter().all(tests_deletes);
+        let needs_none = !deletes && rows.len() == 1 && self.conditions().iter().all(tests_deletes);
         if needs_none { BTreeSet::new() } else { rows }
     }
 
@@ -250,6 +252,7 @@ mod tests {
             (unchanged(), "b", Change::Delete, Tested::Nothing),
             (on_a(Test::Row { exists: true }), "a", Change::Delete, Tested::Nothing),
             (on_a(Test::NotDeleted { since: 1 }), "a", unset(), Tested::NotDeleted),
+            (on_a(Test::NotDeleted { since: 1 }), "a", Change::Delete, Tested::Nothing),
             (Precondition::AllExist, "a", unset(), Tested::NotDeleted),
             (Precondition::None, "a", Change::Delete, Tested::Nothing),
         ] {

@@ -212,8 +212,15 @@ pub fn conflicts<'a>(
 ) -> impl Iterator<Item = (&'a RowKey, Touch<'a>)> {
     let of_checks =
         checks.iter().flat_map(|it| it.read.conflicts().map(move |touch| (&it.row, touch)));
-    let of_ops = ops.iter().take_while(|_| !checks.is_empty()).flat_map(|op| {
-        op.change.replaces().into_iter().chain([Touch::Delete]).map(move |touch| (&op.row, touch))
+    // A write to one row that tests only its deletes is otherwise unconditional.
+    let tests_only_deletes = |row: &RowKey| {
+        checks.iter().all(|it| it.row == *row && it.read == Read::Deletes)
+            && ops.iter().all(|op| op.row == *row)
+    };
+    let is_unconditional = ops.first().is_some_and(|op| tests_only_deletes(&op.row));
+    let of_ops = ops.iter().take_while(|_| !checks.is_empty()).flat_map(move |op| {
+        let replaced = op.change.replaces().filter(|_| !is_unconditional);
+        replaced.into_iter().chain([Touch::Delete]).map(move |touch| (&op.row, touch))
     });
     of_checks.chain(of_ops)
 }

@@ -15,6 +15,13 @@ use crate::sst::{Block, KeyHash, Source};
 
 /// A time is taken for wrong if it is this far after both the store's and the gatherer's.
 const MAX_AHEAD_MS: u64 = 60_000;
+/// A gatherer that reports no backlog has read each saved segment within this time.
+const MAX_READ_LAG_MS: u64 = 1000;
+
+/// The earlier of a tide's two dates, so that one clock which is ahead has no write refused.
+fn date_ms(header: &TideHeader) -> Timestamp {
+    header.clocks.store.time_s.min(header.clocks.gatherer.time_s).saturating_mul(1000)
+}
 
 /// The deletes in the tides up to some tide.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,7 +49,7 @@ impl RecentDeletes {
     /// The deletes of consecutive `tides`. Only as many tides are decoded as a manifest has room for.
     pub fn of_tides(tides: &[Tide]) -> Self {
         let mut later = Self::default();
-        for tide in tides.iter().rev() {
+        for (at, tide) in tides.iter().enumerate().rev() {
             let Some(rows) = tide.rows.as_ref().filter(|it| it.sst().meta.tombstones > 0) else {
                 continue;
             };
@@ -57,6 +64,7 @@ impl RecentDeletes {
                     Err(_) => all.add_unread(tide),
                 }
             }
+            all.date_by_tide(&tide.header, tides[..at].last().map_or(0, Self::complete_ms));
             all.append(&later, 0);
             all.keep_newest(Self::MAX_IN_MANIFEST);
             later = all;
@@ -83,6 +91,24 @@ impl RecentDeletes {
             };
             self.listed.extend(tombstone.deletes().iter().map(list));
         }
+    }
+
+    /// Dates the deletes of the last tide, which has `header`, by when they were saved: a timestamp says only
+    /// when a delete arrived. The tides before had every write that was saved by `complete_ms`.
+    pub fn date_by_tide(&mut self, header: &TideHeader, complete_ms: Timestamp) {
+        for delete in self.listed.iter_mut().rev().take_while(|it| it.tide == header.tide) {
+            let is_proposal = delete.position.seq == 0;
+            let saved_ms = if is_proposal { date_ms(header) } else { complete_ms };
+            delete.timestamp = delete.timestamp.max(saved_ms);
+        }
+    }
+
+    /// A time by which every saved write is in `tide` or an earlier one, or 0 if that is unknown.
+    pub fn complete_ms(Tide { header, announcements, .. }: &Tide) -> Timestamp {
+        let has_read_all = header.lineage.last().is_none_or(|end| header.drained > end.tide)
+            && header.damaged_logs.is_empty();
+        let lag_ms = MAX_READ_LAG_MS + u64::from(announcements.unread_ms);
+        if has_read_all { date_ms(header).saturating_sub(lag_ms) } else { 0 }
     }
 
     /// Notes that `tide` may have deleted any row.

@@ -65,6 +65,7 @@ impl TideSummary {
                 }
             }
         }
+        deletes.date_by_tide(&tide.header, 0);
         changed.sort_unstable();
         changed.shrink_to_fit();
         Ok(Self { latest_write_ms: latest_write_ms(&tide.header), changed, deletes })

@@ -5,10 +5,12 @@
 
 use std::time::Duration;
 
+use tidemark_bucket::format::TideHeader;
 use tidemark_crdt::{Change, Dot, RowKey, Write};
 use tidemark_replica::Pull;
 
 use super::expiry::purged_row;
+use super::rows::Event;
 use super::writes::{Counted, Sent, Told};
 use super::{Oracle, Violation, WriteId, WriteSet, ensure};
 
@@ -91,9 +93,20 @@ impl Oracle {
         Ok(())
     }
 
+    /// Whether `event` arrived from the second `time_s` on, or the tides show that it was saved from then on.
+    fn is_dated_from(&self, event: &Event, time_s: u64) -> bool {
+        let Some(counted) = &self.sent[event.id].counted else { return false };
+        let shows_it = |header: &TideHeader| match event.write.is_proposal() {
+            true => header.tide == counted.saved_at.seq && header.clocks.store.time_s >= time_s,
+            false => !self.is_in(&header.vector, counted) && header.clocks.store.time_s > time_s,
+        };
+        event.write.timestamp >= time_s * 1000
+            || (1..).map_while(|number| self.tide(number)).any(|it| shows_it(&it.header))
+    }
+
     /// Write `id` may get `row_deleted` only after a pull, and for a delete of `row` that its session
     /// has not seen. With right clocks, that delete was not saved before the write was sent. Without
-    /// a pull, the delete's timestamp must be two seconds after the time in the write's key.
+    /// a pull, the delete must have arrived or been saved two seconds after the time in the write's key.
     pub(super) fn check_row_deleted(&self, id: WriteId, row: &RowKey) -> Result<(), Violation> {
         let sent = &self.sent[id];
         let is_earlier = |other: WriteId| {
@@ -105,7 +118,7 @@ impl Oracle {
         let born = sent.attempts.as_ref().and_then(|it| it.key.born());
         let born = born.filter(|_| sent.conditions.is_empty());
         let has_cause = self.events.get(row).into_iter().flatten().any(|it| {
-            let is_after_key = born.is_some_and(|born| it.write.timestamp >= (born + 2) * 1000);
+            let is_after_key = born.is_some_and(|born| self.is_dated_from(it, born + 2));
             let came_during_pull = sent.may_pull() && !is_earlier(it.id);
             it.is_delete()
                 && (came_during_pull || is_after_key && !sent.asked.known.contains(it.id))

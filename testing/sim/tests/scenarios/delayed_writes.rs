@@ -73,6 +73,25 @@ fn a_late_write_brings_no_row_back_after_a_checked_delete() {
 }
 
 #[test]
+fn a_delete_that_arrived_early_and_took_effect_late_counts_as_later() {
+    run_scenario(Plan::default(), async |world| {
+        all_ready(world).await?;
+        let [us_east, _, sydney] = regions(world);
+        book(world, "S1").await;
+        let mut client = world.client();
+        client.timeout = secs(20);
+        let write = world.keyed_write(&client, world.new_key(0, None), set("S1", "late"), false);
+        // The delete waits until a home that has never had it closes its key.
+        let write_key = world.new_key(-2, sydney.home());
+        let erase = world.keyed_write(&client, write_key, delete("S1"), false);
+        client.send(us_east, &erase).await.result.unwrap();
+        sleep(secs(2)).await;
+        assert_is_refused(world, sydney, &write, "S1").await;
+        Ok(())
+    });
+}
+
+#[test]
 fn after_a_restart_and_many_deletes_the_kept_tides_decide_each_late_write() {
     for quorum in [false, true] {
         let mut plan = Plan { quorum, ..Plan::default() };

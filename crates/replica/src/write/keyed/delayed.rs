@@ -11,7 +11,9 @@ use std::ops::ControlFlow;
 
 use tidemark_bucket::format::RecentDeletes;
 use tidemark_bucket::sst::KeyHash;
-use tidemark_crdt::{Change, Past, Position, RowKey, Span, TideNo, Timestamp, changed_rows};
+use tidemark_crdt::{
+    Change, Delete, Past, Position, RowKey, Span, TideNo, Timestamp, changed_rows,
+};
 
 use super::KeyedAttempt;
 use super::step::Step;
@@ -85,7 +87,8 @@ impl KeyedAttempt<'_> {
         let is_deleted_in_own_log = |row: &&RowKey| {
             let own = state.shown_layer(row).and_then(|layer| layer.tombstone());
             let mut deletes = own.iter().flat_map(|it| it.unseen_by(&known));
-            deletes.any(|it| it.timestamp >= sent_by_ms && counts(row, it.tide, it.position))
+            let is_later = |it: &Delete| it.timestamp.max(state.complete_ms()) >= sent_by_ms;
+            deletes.any(|it| is_later(it) && counts(row, it.tide, it.position))
         };
         let deleted = in_tides.map(|(row, ..)| row);
         self.deleted = deleted.or_else(|| later.rows.values().find(is_deleted_in_own_log)).cloned();
