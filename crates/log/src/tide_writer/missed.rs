@@ -1,12 +1,15 @@
 //! Hinted handoff: the tides that a mirror has missed are copied from the home once it takes a new one
 //! (rule M8 in `docs/protocol.md`). A forced promotion stops at the first gap.
+//!
+//! An earlier gatherer's hints are gone with it. So a term also asks the mirror for each tide between
+//! the snapshot and its own first, newest first.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tidemark_bucket::format::{Entry, Tide, TideId};
+use tidemark_bucket::format::{Entry, Tide, TideHeader, TideId};
 use tidemark_bucket::{Error, Result};
 use tidemark_crdt::TideNo;
 use tidemark_places::{Mirror, Places};
@@ -16,27 +19,60 @@ const MAX_MISSED_TIDES: usize = 4096;
 /// Each copy holds a tide in memory.
 const MAX_CONCURRENT_COPIES: usize = 4;
 
-/// The tides of one term that one mirror has not acknowledged.
-#[derive(Default)]
-pub(super) struct Missed(Mutex<BTreeMap<TideNo, TideId>>);
+/// The term's own missed tides wait for at most this many of earlier terms.
+const MAX_INHERITED_BATCH: usize = 32;
+
+/// The tides that one mirror has not acknowledged.
+pub(super) struct Missed {
+    own: Mutex<BTreeMap<TideNo, TideId>>,
+    /// Those of earlier terms, oldest first. The mirror probably has them.
+    inherited: Mutex<Vec<TideId>>,
+}
 
 /// A PUT of a tide. The tide is missed if this is dropped before it is acknowledged.
 pub(super) struct Sending(Arc<Missed>, Option<TideId>);
 
 impl Missed {
+    /// For a term that follows the tide `last`, while the snapshot has those up to `folded`.
+    pub fn after(last: Option<&TideHeader>, folded: TideNo) -> Self {
+        let ids = |last: &TideHeader| {
+            let id = |tide| Some(TideId { term: last.term_of(tide)?, tide });
+            let oldest = folded.max(last.tide.saturating_sub(MAX_MISSED_TIDES as TideNo)) + 1;
+            (oldest..=last.tide).filter_map(id).collect()
+        };
+        Self { own: Mutex::default(), inherited: Mutex::new(last.map_or_else(Vec::new, ids)) }
+    }
+
     pub fn sending(self: &Arc<Self>, slot: TideId) -> Sending {
         Sending(self.clone(), Some(slot))
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.lock().is_empty()
+        self.own.lock().is_empty() && self.inherited.lock().is_empty()
     }
 
-    /// Copies the missed tides to `mirror`, oldest first, until a request fails.
+    /// Copies the missed tides to `mirror`, and some inherited ones that it lacks, until a request fails.
     pub async fn copy(self: Arc<Self>, places: Places, mirror: Arc<Mirror>) -> Result<()> {
-        let slots = Vec::from_iter(self.0.lock().values().copied());
+        let slots = Vec::from_iter(self.own.lock().values().copied());
         let copies = slots.into_iter().map(|slot| self.copy_one(&places, &mirror, slot));
-        stream::iter(Vec::from_iter(copies)).buffered(MAX_CONCURRENT_COPIES).try_collect().await
+        let copies = stream::iter(Vec::from_iter(copies)).buffered(MAX_CONCURRENT_COPIES);
+        copies.try_collect::<()>().await?;
+
+        let inherited = self.inherited.lock().clone();
+        let (older, batch) =
+            inherited.split_at(inherited.len().saturating_sub(MAX_INHERITED_BATCH));
+        let checks = batch.iter().rev().map(|&slot| self.copy_if_lacking(&places, &mirror, slot));
+        let checks = stream::iter(Vec::from_iter(checks)).buffered(MAX_CONCURRENT_COPIES);
+        checks.try_collect::<()>().await?;
+        self.inherited.lock().truncate(older.len());
+        Ok(())
+    }
+
+    async fn copy_if_lacking(&self, places: &Places, mirror: &Mirror, slot: TideId) -> Result<()> {
+        match mirror.bucket()?.head(slot.key()).await? {
+            Some(_) => Ok(()),
+            None => self.copy_one(places, mirror, slot).await,
+        }
     }
 
     async fn copy_one(&self, places: &Places, mirror: &Mirror, slot: TideId) -> Result<()> {
@@ -48,7 +84,7 @@ impl Missed {
         if let Some(bytes) = found.filter(|it| Tide::decode(slot.key(), it.clone()).is_ok()) {
             mirror.put_slot(slot.key(), &bytes).await?;
         }
-        self.0.lock().remove(&slot.tide);
+        self.own.lock().remove(&slot.tide);
         Ok(())
     }
 }
@@ -61,7 +97,7 @@ impl Sending {
 
 impl Drop for Sending {
     fn drop(&mut self) {
-        let mut missed = self.0.0.lock();
+        let mut missed = self.0.own.lock();
         missed.extend(self.1.map(|slot| (slot.tide, slot)));
         if missed.len() > MAX_MISSED_TIDES {
             missed.pop_first();

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tidemark_bucket::format::File;
+use tidemark_bucket::format::TideId;
 use tidemark_bucket::{ObjectKey, Task};
 use tidemark_replica::{Error, Hold, Pull};
 use tidemark_sim::Region::{London, Sydney, UsEast};
@@ -363,6 +364,34 @@ fn a_mirror_gets_the_tides_that_it_has_missed() {
         assert!(missed.len() > 2 && !missed.is_subset(&tides_in(Sydney)));
         expect(world, secs(8), "it has them", || missed.is_subset(&tides_in(Sydney))).await?;
         drop(writing);
+        converges(world).await
+    });
+}
+
+#[test]
+fn a_mirror_gets_the_tides_that_a_dead_gatherer_has_not_sent() {
+    let mut plan = mirrored();
+    (plan.settings.keep, plan.settings.snapshot_every) = (secs(300), secs(60));
+    run_scenario(plan, async |world| {
+        three_places(world).await?;
+        let (mirror, writing) = (world.bucket(Sydney), keep_writing(world));
+        let tides_in = |region| {
+            let (objects, newest) = (world.bucket(region).objects(), world.newest_tide());
+            let is_unfolded = |tide| tide > world.manifest().header.tide;
+            BTreeSet::from_iter(objects.into_iter().filter(|key| {
+                matches!(*key, ObjectKey::Tide(term, tide)
+                    if is_unfolded(tide) && newest.descends_from(TideId { term, tide }))
+            }))
+        };
+        mirror.fail_requests(RequestKind::Put, Failure::Delay(secs(600)));
+        sleep(secs(2)).await;
+        world.compactors.iter().for_each(Node::kill);
+        mirror.heal();
+        let missed = &tides_in(UsEast) - &tides_in(Sydney);
+        assert!(missed.len() > 2);
+        expect(world, secs(12), "it has them", || missed.is_subset(&tides_in(Sydney))).await?;
+        drop(writing);
+        world.compactors.iter().for_each(Node::start);
         converges(world).await
     });
 }
