@@ -19,16 +19,28 @@ and `overruled_writes_are_reported_although_more_have_come_since_than_memory_hol
 
 **Found by** the independent review of `cd17eb4`.
 
-## Open: the replica stops before it sees the delete
+## The replica stops before it sees the delete
 
-Only the writer's replica counts, from its memory. A tide has joined rows, in which an overruled write leaves no trace, so no other replica can count it. Two designs were considered, and neither was built.
+Only the writer's replica counted, from its memory. A tide has joined rows, so no other replica can count. Two designs were considered at first.
 
 | Design | What it lacks |
 |---|---|
 | The gatherer counts | It needs every write and delete above the tidemark, so each takeover would have to read all those segments again, and some are swept by then. |
 | A restarted replica reads its former log again | It cannot know which were counted already, and a replica that never returns counts nothing. |
 
-A later look built nothing either. If only the gatherer counted, a takeover would lose counts that the writer keeps today. With both, the case only shrinks to the loss of both processes, as in that of a region.
-A whole fix needs the count in the tides' headers, segments that stay until the tidemark has passed them, and a new gatherer that reads them again. That adds no wait to a write, so this stays a known issue and is no limit.
+If only the gatherer counted, a takeover would lose counts that the writer keeps today. With both, the case only shrinks to the loss of both processes, as in that of a region.
+A whole fix needs the count in the tides' headers, segments that stay until the tidemark has passed them, and a new gatherer that reads them again.
 
-`an_overruled_write_is_counted_although_its_replica_restarts_before_it_sees_the_delete` is expected to fail.
+**Both count now.** The gatherer [remembers each write](../../crates/gatherer/src/overruled.rs) until its log's floor shows that the replica has nothing left to report. When it retires a log, it logs and counts what the last floor does not cover, and goes on with later deletes.
+A tide also [lists the operations that its own deletes overrule](changes_omits_ranked_writes_that_lost_within_a_tide.md). So `changes --lost` has a trace of every overruled write, whichever processes have stopped.
+
+**The tests** are the script `overruled_write_of_a_killed_replica_is_not_reported`, and those of that module.
+
+**The cost.** The gatherer hashes each write's rows once more, and keeps up to 16 MiB for writes and as much for deletes. A write that its replica reported after its last segment is reported twice.
+
+## Open: the gatherer cannot tell either
+
+The log and the count still miss a write if the gatherer is also replaced before the log is retired, if the replica reloads the snapshot, or beyond that memory.
+Keeping the segments until the tidemark has passed them was not tried: one dead replica would then stop the sweeping of every log.
+
+`an_overruled_write_is_counted_although_its_replica_restarts_before_it_sees_the_delete` asks for a replica's count within 10 s, and is still expected to fail.

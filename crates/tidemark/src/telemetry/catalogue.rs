@@ -85,7 +85,10 @@ const COUNTERS: &[(&str, &str)] = &[
 /// first event, which is the one that matters.
 const RARE_COUNTERS: &[(&str, &str)] = &[
     ("corrupt_objects_total", "Objects that are lost, or damaged even when fetched again."),
-    ("overruled_writes_total", "This replica's writes that a concurrent delete overruled."),
+    (
+        "overruled_writes_total",
+        "Writes that a concurrent delete overruled: this replica's, or as the gatherer those of a retired `log`.",
+    ),
     ("http_unknown_writes_total", "Writes answered with the outcome `unknown`."),
     ("http_delayed_refusals_total", "Refusals that were sent late, to slow their clients."),
     ("http_evicted_connections_total", "Connections evicted before they showed a token."),
