@@ -15,8 +15,6 @@ const LIMB_DIGITS: usize = 18;
 const BASE: i128 = 10i128.pow(LIMB_DIGITS as u32);
 /// A sum that fits has no limb further from the point than this.
 const MAX_PLACE: i64 = Totals::MAX_DIGITS.div_ceil(LIMB_DIGITS) as i64;
-/// Bounds the memory. A register's longest number has 3,641 limbs.
-const MAX_LIMBS: usize = 1 << 14;
 
 /// A sum of numbers, each times its weight.
 #[derive(Clone, Debug, Default)]
@@ -26,7 +24,6 @@ pub(crate) struct Sum {
     whole: i128,
     /// The factor of each other power of [`BASE`], unless that is zero.
     limbs: BTreeMap<i64, i128>,
-    has_overflowed: bool,
 }
 
 impl Sum {
@@ -53,10 +50,8 @@ impl Sum {
     }
 
     fn add_to_map(&mut self, place: i64, value: i128) {
-        let is_full = self.limbs.len() >= MAX_LIMBS;
         match self.limbs.entry(place) {
             _ if value == 0 => {}
-            Entry::Vacant(_) if is_full => self.has_overflowed = true,
             Entry::Vacant(limb) => _ = limb.insert(value),
             Entry::Occupied(limb) if *limb.get() == -value => _ = limb.remove(),
             Entry::Occupied(mut limb) => *limb.get_mut() += value,
@@ -100,7 +95,7 @@ impl Sum {
                 balanced.insert((place.abs() <= MAX_PLACE).then_some(place)?, limb - carry * BASE);
             }
         }
-        (!self.has_overflowed).then_some(balanced)
+        Some(balanced)
     }
 }
 

@@ -114,13 +114,14 @@ impl<'a> Merge<'a> {
     }
 
     /// Moves the entries of `selection` that come before `boundary` into `tally`. It takes them a
-    /// block at a time, and not in order.
+    /// block at a time, and not in order. Returns false, and stops, once `tally` exceeds `max_memory`.
     pub async fn tally_to(
         &mut self,
         boundary: &[u8],
         selection: &Selection,
         tally: &mut Tally<'_>,
-    ) -> Result<()> {
+        max_memory: usize,
+    ) -> Result<bool> {
         let direction = self.direction;
         while let Some(mut cursor) = self.pop_before(boundary) {
             let passed = cursor.advance_in_block(boundary);
@@ -138,11 +139,37 @@ impl<'a> Merge<'a> {
             if cursor.skip_to(&next, self.files).await? {
                 self.cursors.push(cursor);
             }
+            if tally.memory() > max_memory {
+                return Ok(false);
+            }
             if self.is_turn_over_after(passed.len() as u64 + ENTRIES_PER_SKIP) {
                 tokio::task::yield_now().await;
             }
         }
-        Ok(())
+        Ok(true)
+    }
+
+    /// As [`Self::tally_to`], but in order and more slowly. An entry that was removed then takes no
+    /// memory.
+    pub async fn tally_in_order_to(
+        &mut self,
+        boundary: &[u8],
+        selection: &Selection,
+        tally: &mut Tally<'_>,
+        max_memory: usize,
+    ) -> Result<bool> {
+        while self.peek().is_some_and(|entry| self.direction.is_before(entry, boundary))
+            && let Some((entry, weight)) = self.next().await?
+        {
+            let values = selection.values_of(entry);
+            if selection.has_key(&entry[values.len()..]) {
+                tally.add(values, weight.into());
+            }
+            if tally.memory() > max_memory {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Stores the next entries as one file, if any are left that do not cancel out.

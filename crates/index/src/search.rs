@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use tidemark_api::{Group, Groups, Totals};
 use tidemark_crdt::Invalid;
 
-use crate::entries::EntryRange;
+use crate::entries::{EntryRange, starting_with};
 use crate::files::{Files, Result};
 use crate::merge::Merge;
 use crate::overlay::PageEntries;
@@ -17,6 +17,9 @@ use crate::tree::Tree;
 const MAX_REMOVED_ENTRIES: u64 = 8192;
 /// A page of groups ends once their values have this many bytes.
 const MAX_GROUPS_SIZE: usize = 1 << 20;
+/// What the stored entries may add to the memory of each sum. A register's longest number takes a ninth
+/// of this, and only numbers of very different sizes add up in memory.
+const MAX_SUM_MEMORY: usize = 1 << 20;
 const INCONSISTENT: &str = "its runs did not add up";
 
 /// What an intact index answers: totals, unless a sum is too long.
@@ -63,7 +66,7 @@ impl<'a> Search<'a> {
     /// The totals of all entries, and of the `changes`.
     pub async fn totals(&self, mut changes: Tallies<'a>) -> Result<Summed<Totals>> {
         let mut merge = self.tree.read(self.files, self.selection).await?;
-        Ok(self.tally(&[], &mut merge, &mut changes).await?.into_totals())
+        Ok(self.tally(&[], &mut merge, &mut changes).await?.and_then(Tally::into_totals))
     }
 
     /// The first `limit` groups that have an entry, with the `changes`.
@@ -76,7 +79,15 @@ impl<'a> Search<'a> {
             let changed = direction.first(changes.keys()).map(Vec::as_slice);
             let next = stored.into_iter().chain(changed).min_by(|a, b| direction.compare(a, b));
             let Some(group) = next.map(<[u8]>::to_vec) else { return Ok(Ok(page)) };
-            let tally = self.tally(&group, &mut merge, &mut changes).await?;
+            let tally = match self.tally(&group, &mut merge, &mut changes).await? {
+                Ok(tally) => tally,
+                // Only a later page fails because of a group that lies beyond this one.
+                Err(_) if page.groups.len() == limit || size > MAX_GROUPS_SIZE => {
+                    page.next = Some(selection.cursor_after(&last).into());
+                    return Ok(Ok(page));
+                }
+                Err(too_long) => return Ok(Err(too_long)),
+            };
             if tally.count == 0 {
                 emptied += 1;
                 if emptied == MAX_REMOVED_ENTRIES && !selection.is_filtered() {
@@ -100,14 +111,24 @@ impl<'a> Search<'a> {
     async fn tally(
         &self,
         group: &[u8],
-        merge: &mut Merge<'_>,
+        merge: &mut Merge<'a>,
         changes: &mut Tallies<'a>,
-    ) -> Result<Tally<'a>> {
-        let mut tally = changes.remove(group).unwrap_or_else(|| Tally::new(self.selection));
-        merge
-            .tally_to(&self.selection.boundary_after_group(group), self.selection, &mut tally)
-            .await?;
-        if tally.is_possible() { Ok(tally) } else { Err(INCONSISTENT.into()) }
+    ) -> Result<Summed<Tally<'a>>> {
+        let (selection, changed) = (self.selection, changes.remove(group));
+        let start = || changed.clone().unwrap_or_else(|| Tally::new(selection));
+        let (mut tally, end) = (start(), selection.boundary_after_group(group));
+        let max_memory = tally.memory() + MAX_SUM_MEMORY * selection.summed.len();
+        if !merge.tally_to(&end, selection, &mut tally, max_memory).await? {
+            // The memory may have gone to numbers that another run removes.
+            *merge = Box::pin(self.tree.read(self.files, selection)).await?;
+            let entries = starting_with(group);
+            merge.skip_to(selection.direction.pick(&entries.start, &entries.end)).await?;
+            tally = start();
+            if !Box::pin(merge.tally_in_order_to(&end, selection, &mut tally, max_memory)).await? {
+                return Ok(Err(tally.too_long()));
+            }
+        }
+        if tally.is_possible() { Ok(Ok(tally)) } else { Err(INCONSISTENT.into()) }
     }
 
     fn report_waste_before(&self, boundary: Vec<u8>) {

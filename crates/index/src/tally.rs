@@ -15,7 +15,7 @@ use crate::order::Number;
 use crate::selection::Selection;
 
 /// The totals so far.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Tally<'a> {
     selection: &'a Selection,
     pub count: i64,
@@ -68,6 +68,13 @@ impl<'a> Tally<'a> {
     /// The approximate memory, in bytes.
     pub fn memory(&self) -> usize {
         size_of::<Self>() + self.fields.iter().map(|(sum, _)| sum.memory()).sum::<usize>()
+    }
+
+    /// The error for a tally that has outgrown its memory.
+    pub fn too_long(&self) -> Invalid {
+        let sums = self.selection.summed_names().zip(&self.fields);
+        let longest = sums.max_by_key(|(_, (sum, _))| sum.memory());
+        too_long(longest.expect("only a sum takes memory").0)
     }
 
     /// False if more was removed than had been added, which only a broken index does.

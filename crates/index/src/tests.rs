@@ -196,6 +196,33 @@ async fn the_removed_entries_at_the_front_of_a_queue_are_compacted_away() {
 }
 
 #[tokio::test]
+async fn numbers_that_were_removed_make_no_sum_too_long() {
+    let mut rig = Rig::new(16 << 10);
+    rig.change([(1, Some(5)), (2, Some(7))]);
+    let huge = |definition: &IndexDefinition, weight| {
+        let mut batch = Entries::default();
+        for key in 1..60_000 {
+            let mut row = RowValue::empty(&RowKey::new("t", "huge").unwrap());
+            let number = serde_json::from_str(&format!("1e{}", 200 + 18 * key)).unwrap();
+            row.registers.insert("n".into(), number);
+            definition.add_entry(format!("h{key}").as_bytes(), &row.into(), weight, &mut batch);
+        }
+        batch.consolidate();
+        batch
+    };
+    rig.tree.add_batch(huge(&rig.definition, 1));
+    rig.flush().await;
+    let sum = Query::new("t", "i").sum("n");
+    assert!(rig.search(&rig.selection(&sum)).totals(BTreeMap::new()).await.unwrap().is_err());
+    // A batch is one block, so none of its entries is added up beside the one that it removes.
+    rig.tree.add_batch(huge(&rig.definition, -1));
+    for query in [sum.clone(), sum.reverse()] {
+        let totals = rig.search(&rig.selection(&query)).totals(BTreeMap::new()).await;
+        assert_eq!(totals.unwrap().unwrap().sums["n"].as_str(), "12");
+    }
+}
+
+#[tokio::test]
 async fn any_damaged_byte_of_a_file_is_an_error() {
     let mut rig = Rig::new(2000);
     rig.change((0..100).map(|key| (key, Some(key % 7))));
