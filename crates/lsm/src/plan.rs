@@ -126,3 +126,35 @@ fn rows(run: &Run) -> f64 {
 fn tombstones(run: &Run) -> f64 {
     run.files.iter().map(|file| f64::from(file.meta.tombstones)).sum()
 }
+
+#[cfg(test)]
+mod tests {
+    use tidemark_bucket::sst::{KeyRange, SstMeta};
+    use tidemark_bucket::{FileName, Nonce};
+    use tidemark_crdt::Span;
+
+    use super::*;
+
+    /// Runs of one tide each, with one register of 600 MiB, and then an empty run with `tidemark`.
+    fn plan_with(count: u64, tidemark: u64) -> Option<Range<usize>> {
+        let meta = SstMeta { rows: 1, parts_size: 600 << 20, ..SstMeta::default() };
+        let run = |after| Run {
+            span: Span { after, upto: after + 1 },
+            tidemark: if after == count { tidemark } else { 0 },
+            keys: KeyRange::ALL,
+            files: Vec::from_iter((after < count).then(|| File {
+                name: FileName { epoch: 1, id: Nonce(after) },
+                meta: meta.clone(),
+            })),
+        };
+        let runs = Vec::from_iter((0..=count).map(run));
+        Policy::DEFAULT.plan(&Vec::from_iter(&runs), 32 << 20, Ages::default())
+    }
+
+    #[test]
+    fn registers_that_could_outgrow_a_file_are_merged_once_the_tidemark_has_passed_them() {
+        assert_eq!(plan_with(8, 0), None);
+        assert_eq!(plan_with(8, 8), Some(0..9));
+        assert_eq!(plan_with(20, 20), Some(5..21));
+    }
+}

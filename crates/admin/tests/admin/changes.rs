@@ -164,3 +164,24 @@ async fn a_rank_loses_to_one_that_is_only_in_the_snapshot() {
     assert_eq!(shown[0]["lost"], json!({"set": {"r": "v"}, "ranks": {"r": 3}}));
     assert_eq!((&shown[0]["set"], &shown[1]["ranks"]), (&Value::Null, &json!({"r": 10})));
 }
+
+#[tokio::test(start_paused = true)]
+async fn each_write_that_loses_within_its_tide_shows_on_request() {
+    let ranked = |rank| Op {
+        row: row("k"),
+        change: Change::set("r".into(), Json::of(&rank).unwrap(), Some(rank)),
+    };
+    let mut db = with_two_logs().await;
+    db.compact().await;
+    let after = db.header.tide;
+    db.push(1, [2, 3, 1].map(ranked).into()).await;
+    db.push(1, vec![Op { row: row("gone"), change: set(7) }]).await;
+    db.push(2, vec![ranked(4), Op { row: row("gone"), change: Change::Delete }]).await;
+    db.tide().await;
+    db.tide().await;
+    let shown = lines(&db, after, Show::AlsoLost).await.unwrap();
+    let mut lost = Vec::from_iter(shown.iter().filter_map(|it| it["lost"]["set"]["r"].as_i64()));
+    lost.sort_unstable();
+    assert_eq!(lost, [1, 2, 3, 7]);
+    assert_eq!(lines(&db, after, Show::Effects).await.unwrap().len(), 2);
+}

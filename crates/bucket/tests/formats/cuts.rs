@@ -112,6 +112,27 @@ fn a_cut_makes_the_same_bytes_of_a_tide_that_refuses_a_write() {
 }
 
 #[test]
+fn a_cut_makes_the_same_list_of_lost_operations() {
+    let (before, row) = (fleet(4), RowKey::new("t", "3").unwrap());
+    let op = Op { row, change: Change::Incr { field: "n".into(), by: 1 } };
+    let sample = || {
+        let (mut header, mut intake) = next_tide(&before, [3].into_iter());
+        let writes = vec![Arc::new(Write::new(before.tide, NOW_MS, vec![op.clone()]))];
+        header.vector.logs.insert(4, 29);
+        intake
+            .push(Position { log: 4, seq: 29 }, Segment { writes, ..Segment::empty(before.id()) });
+        (header, intake)
+    };
+    let ((header, intake), mut said) = (sample(), Announcements::from(SendTiming::default()));
+    let (key, cut) = (header.id().key(), Cut::new(&before, &header, &said, &intake));
+    let writes = intake.finish(&before, &header, &mut said);
+    let first = TideEncoder::new(header.into(), writes).encode(said);
+    assert_eq!(cut.rebuild(&before, sample().1, Cuts::default()).unwrap().unwrap().1, first);
+    let lost = Tide::decode(key, first).unwrap().announcements.lost.unwrap().unpack(key).unwrap();
+    assert_eq!(Vec::from_iter(lost.into_iter().map(|it| it.op)), [op]);
+}
+
+#[test]
 fn any_damage_to_a_batch_is_an_error() {
     let is_corrupt =
         |key, bytes: &[u8]| matches!(Cuts::decode(key, bytes), Err(Error::Corrupt { .. }));

@@ -12,6 +12,7 @@ mod format3;
 mod hostile;
 mod hot_register;
 mod keyed;
+mod limits;
 mod objects;
 mod samples;
 

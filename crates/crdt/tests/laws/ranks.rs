@@ -79,6 +79,21 @@ fn rising_ranks_keep_one_value_for_each_log_while_the_tidemark_stands_still() {
 }
 
 #[test]
+fn rising_ranks_of_proposals_keep_one_value_while_the_tidemark_stands_still() {
+    let mut row = Row::default();
+    for tide in 2..1000 {
+        let of_log = |log| {
+            let mut write = write(tide - 1, tide, &[Some(Some(tide as Rank))]);
+            write.commit_mode.is_proposal = true;
+            (log, write)
+        };
+        join(&mut row, tide, &[1, 2, 3].map(of_log));
+        row.drop_stable_metadata(1, true);
+        assert_eq!((row.rank(&"f".into()), row.outranked().count()), (Some(tide as Rank), 0));
+    }
+}
+
+#[test]
 fn the_stored_form_of_a_rank_does_not_change() {
     let (mut row, mut bytes, write) = (Row::default(), Vec::new(), write(1, 1, &[Some(Some(-2))]));
     assert_eq!(postcard::to_stdvec(&write.ops[0].change).unwrap(), [7, 1, b'f', 1, b'0', 3]);
