@@ -83,6 +83,11 @@ fn the_highest_rank_wins_in_every_layout() {
 }
 
 #[test]
+fn a_busy_register_stays_small_while_a_dead_replica_holds_the_tidemark() {
+    assert!(tally_of(Kind::BusyRegister, 8).saved > 2_000);
+}
+
+#[test]
 fn a_replaced_bucket_never_forks_silently() {
     let total = tally_of(Kind::Restore, 40);
     assert!(total.saved > 500 && total.halts > 15, "{total:?}");
