@@ -162,7 +162,11 @@ async fn answer(
             reply(replica, found, vector, totals).await
         }
         (.., true) => reply(replica, replica.count(query, options).await?, vector, count).await,
-        _ => reply_with_page(replica.query_into(query, options).await?, vector),
+        _ => {
+            let page = replica.query_into(query, options).await?;
+            let bookmark = replica.bookmark_of(query, &page);
+            reply_with_page(page, bookmark, vector)
+        }
     }
 }
 
