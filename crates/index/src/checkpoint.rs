@@ -11,7 +11,7 @@ use crate::tree::Tree;
 
 /// Salts the checksum. Raise it when any stored byte or the order of values changes: the old
 /// checkpoint then counts as damaged, and the indexes are built again.
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Checkpoint {

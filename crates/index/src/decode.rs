@@ -14,7 +14,7 @@ use crate::order::{END, Number, Tag};
 const MAX_PADDING: i64 = 20;
 /// `serde_json` refuses an object that begins with this member, so it comes last. No stored object has
 /// only this one.
-const RESERVED_MEMBER: &str = r#""$serde_json::private::RawValue":"#;
+pub(crate) const RESERVED_MEMBER: &str = r#""$serde_json::private::RawValue":"#;
 
 /// The compact `json` in the one spelling that all equal values have.
 pub fn plain_spelling(json: &str) -> Option<Json> {

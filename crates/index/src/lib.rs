@@ -24,6 +24,7 @@ mod compaction;
 mod cursor;
 mod decimal;
 mod decode;
+mod deep;
 mod definition;
 mod direction;
 mod entries;

@@ -13,7 +13,8 @@ use serde_json::value::RawValue;
 
 /// Ends a string, a list or a number's digits. It sorts before all that could continue them.
 pub(crate) const END: u8 = 1;
-/// Arrays and objects that are nested deeper than this are compared as text, which bounds the stack.
+/// Arrays and objects that are nested deeper than this are compared as text in one spelling, which bounds
+/// the stack.
 const MAX_DEPTH: usize = 32;
 /// An exponent of up to this size takes one byte.
 const MAX_SHORT_EXPONENT: i64 = 100;
@@ -103,7 +104,7 @@ fn for_each_item<'a>(
 }
 
 /// The value with which `json` begins, and what follows it.
-fn split_value(json: &str) -> Option<(&str, &str)> {
+pub(crate) fn split_value(json: &str) -> Option<(&str, &str)> {
     let value = <&RawValue>::deserialize(&mut serde_json::Deserializer::from_str(json)).ok()?;
     json.split_at_checked(value.get().len())
 }
@@ -117,7 +118,7 @@ fn encode_leaf(json: &str, out: &mut Vec<u8>) -> Option<()> {
         [b'"', text @ .., b'"'] if !text.contains(&b'\\') => encode_text(Tag::String, text, out),
         // As bytes, since JSON may escape half of a surrogate pair, which no `String` can hold.
         [b'"', ..] => encode_text(Tag::String, &serde_json::from_str::<ByteBuf>(json).ok()?, out),
-        too_deep => encode_text(Tag::Unparsed, too_deep, out),
+        _too_deep => encode_text(Tag::Unparsed, crate::deep::respell(json)?.as_bytes(), out),
     }
     Some(())
 }
