@@ -17,8 +17,8 @@ const USUAL_LAG: Duration = Duration::from_millis(1500);
 /// The times of this many tides are kept. An older floor shows nothing.
 const MAX_CUT_TIMES: usize = 1024;
 
-/// When a reader was last at the end of its log. `None` while it is at a seal, behind which nothing
-/// is saved.
+/// When a reader was last at the end of its log. `None` while it is at a seal that keeps the owner
+/// from saving more.
 pub(crate) type AtEnd = Arc<Mutex<Option<Instant>>>;
 
 /// When the latest tides of a term were cut, newest first.

@@ -8,6 +8,7 @@
 //! One place's 404 or seal decides nothing. The end of the log takes the answers of Q2 about two slots,
 //! since the second carries the first (rule X8).
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -63,6 +64,8 @@ struct Known {
     awaits_silent_before: Seq,
     /// For each place, how many probes in a row were late although it answers, and when the last was.
     late: [Option<(u32, Instant)>; 3],
+    /// The slots that a probe has found sealed in every place that has answered.
+    sealed: BTreeSet<ObjectKey>,
     /// Whether this reader may have put a seal beside a segment, has fenced the owner, or must seal now.
     has_begun_to_seal: bool,
 }
@@ -74,6 +77,10 @@ impl QuorumSegments {
 
     pub fn has_begun_to_seal(&self) -> bool {
         self.known.lock().has_begun_to_seal
+    }
+
+    pub fn was_found_sealed(&self, slot: Position) -> bool {
+        self.known.lock().sealed.contains(&ObjectKey::Segment(slot))
     }
 
     /// The one place to which a probe should go now, unless it should go to all.
@@ -109,7 +116,11 @@ impl QuorumSegments {
                 self.note_end();
                 Ok(None)
             }
-            Verdict::PartlySealed | Verdict::Sealed => Ok(Some(Slot::Sealed(Seal::FINAL))),
+            Verdict::PartlySealed => Ok(Some(Slot::Sealed(Seal::FINAL))),
+            Verdict::Sealed => {
+                self.known.lock().sealed.insert(key);
+                Ok(Some(Slot::Sealed(Seal::FINAL)))
+            }
             Verdict::Damaged(error) => Err(error),
         };
         let Some(place) = self.expected_place() else { return ask_all().await };

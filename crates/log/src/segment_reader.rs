@@ -110,6 +110,12 @@ impl SegmentReader {
         self.quorum.iter().for_each(|quorum| quorum.prepare_seal(log));
     }
 
+    /// Whether the seal that the tail has met in `slot` keeps the owner from saving there. In a quorum, a seal
+    /// in one place leaves it the other two.
+    pub fn stops_owner(&self, slot: Position) -> bool {
+        self.quorum.as_ref().is_none_or(|quorum| quorum.was_found_sealed(slot))
+    }
+
     /// Whether [`Self::seal`] may have stopped the owner at a slot that the tail has read on from.
     pub fn has_begun_to_seal(&self) -> bool {
         self.quorum.as_ref().is_some_and(|quorum| quorum.has_begun_to_seal())

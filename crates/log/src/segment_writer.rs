@@ -1,6 +1,8 @@
 //! What a replica does with its own log, wherever that is stored (rules L1 to L5, and Q3, in
 //! `docs/protocol.md`).
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, join};
@@ -8,9 +10,13 @@ use tidemark_bucket::format::{Seal, Segment, TideHeader};
 use tidemark_bucket::{Bucket, Error, ObjectKey};
 use tidemark_crdt::{Position, Seq, TideNo};
 use tidemark_places::{Filled, Kind, Place, Places, Subset};
+use tokio::time::sleep;
 
 use super::seal::{DELETE_BACKOFF, delete_seals, delete_seals_once};
 use super::{LogPlaces, PutOutcome, put_slot};
+
+/// How often a PUT that has not ended looks whether its places are still in use. That sends no request.
+const LIST_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Stores the segments of one log.
 pub struct SegmentWriter {
@@ -103,12 +109,20 @@ impl SegmentWriter {
         let [before, places] = [position.seq - 1, position.seq].map(|seq| self.slots.of(seq));
         // The gatherer looks where the last segment has told it to.
         let first = self.chosen.union(std::mem::replace(&mut self.announced, self.chosen));
-        if before.version() == places.version() {
-            return store(places, key, bytes, first).boxed();
+        let carries_over = before.version() != places.version();
+        let version = places.version();
+        let own = store(places, key, bytes.clone(), first);
+        if !carries_over && self.places.quorum().is_none() {
+            return own.boxed();
+        }
+        let known = self.places.home().clone();
+        let own = unless_left(known.clone(), version, position, own);
+        if !carries_over {
+            return own.boxed();
         }
         // The first segment in new places is also the carrier of the last one in the old.
-        let carrier = store(before, key, bytes.clone(), Subset::ALL);
-        let both = join(store(places, key, bytes, first), carrier);
+        let (version, carrier) = (before.version(), store(before, key, bytes, Subset::ALL));
+        let both = join(own, unless_left(known, version, position, carrier));
         both.map(|(new, old)| if new == PutOutcome::Ours { old } else { new }).boxed()
     }
 
@@ -141,9 +155,40 @@ impl SegmentWriter {
         }
         let delete =
             |place: Place| async move { delete_seals_once(place.bucket(), last_saved.log).await };
-        while quorum.ask_all(Kind::Delete, delete).await.is_err() {
+        // A list that the database has left has no marks, and so takes no request.
+        while quorum.newest().ask_all(Kind::Delete, delete).await.is_err() {
             DELETE_BACKOFF.wait(quorum.env()).await;
         }
+    }
+}
+
+/// The outcome of a `put` for the segment at `position` in the list `version`, unless the manifest that `known`
+/// has shows the move from there to be over (rule Q23b).
+///
+/// That list's marks are then swept, so the PUT would never end. Nor is it needed: the snapshot has every
+/// slot that a live log has there.
+async fn unless_left(
+    known: Bucket,
+    version: u32,
+    position: Position,
+    put: impl Future<Output = PutOutcome>,
+) -> PutOutcome {
+    let left = async {
+        loop {
+            if let Some((manifest, _)) = known.known_manifest()
+                && manifest.places.version > version
+                && manifest.places.at(version).is_none()
+            {
+                let is_live = manifest.header.vector.logs.contains_key(&position.log);
+                return if is_live { PutOutcome::Ours } else { PutOutcome::Other };
+            }
+            sleep(LIST_CHECK_INTERVAL).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        outcome = left => outcome,
+        outcome = put => outcome,
     }
 }
 

@@ -47,7 +47,7 @@ TABLE = [
     ("lease", "emptied emptied", "", "design"),
     ("ballots", "emptied", "design", "proposes_early promise_unchecked acceptance_unchecked"),
     ("marks", "rollback", "design", "all_or_none two_raise_counters"),
-    ("marks", "paused", "design", "two_raise_counters"),
+    ("marks", "paused", "design", "two_raise_counters raises_what_has_gone_back"),
     ("outage", "slow", "design", "one_failure whole_operation from_the_first_request"),
     ("outage", "dead", "design", "retried_for_ever"),
     ("outage", "long-dead", "design", "counted_for_each_decision"),

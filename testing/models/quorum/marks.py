@@ -1,11 +1,11 @@
-"""Every state of the counters in three marks, of which A's is rolled back once (Q27b to Q27d).
+"""Every state of the counters in three marks, of which A's is rolled back once (Q27).
 
 In each round, the keeper hears any two places or all three, and each of its writes may be lost.
-What it has heard may be old, since it may pause while a rival makes rounds. Two things must hold:
+Or a rival pauses, and writes much later by what it has heard. Two things must hold:
 
 - No place that has kept its mark is ever unsound.
-- A rollback stays evident once it is, whichever place is heard afterwards. A paused keeper may undo
-  one step, so with one this holds for a rollback of one more round.
+- A rollback stays evident once it is, whichever place is heard afterwards. A paused rival may undo
+  one step, so beside one this holds for a rollback of one more round.
 
 A rollback of three whole rounds must be evident. The first may only make up for a lost write.
 """
@@ -58,6 +58,10 @@ def raised(switch: str, place: int, mark: Mark, heard: dict[int, Mark]) -> Mark:
         or (switch == "all_or_none" and not is_full)
     ):
         return mark
+    was = heard[place]
+    is_older = any(now < then for now, then in zip(sum(mark, ()), sum(was, ()), strict=True))
+    if is_older and switch != "raises_what_has_gone_back":
+        return mark
     counters, pairs = list(mark.counters), list(mark.pairs)
     for other, it in sound.items():
         counters[other] = max(counters[other], it.counters[other])
@@ -73,7 +77,8 @@ def raised(switch: str, place: int, mark: Mark, heard: dict[int, Mark]) -> Mark:
 def check(switch: str, faults: Faults) -> Outcome:
     def rounds(world: World, seen: Marks, group: tuple[int, ...]) -> Steps[tuple[Marks, bool]]:
         heard = {index: seen[index] for index in group}
-        for lands in product((True, False), repeat=len(group)):
+        outcomes = (True,) if faults.kind == "paused" else (True, False)
+        for lands in product(outcomes, repeat=len(group)):
             marks, written = (
                 world.marks,
                 [it for it, does in zip(group, lands, strict=True) if does],
@@ -83,13 +88,16 @@ def check(switch: str, faults: Faults) -> Outcome:
             yield f"{group} are heard and {written} written", (marks, all(lands))
 
     def steps(world: World) -> Steps[World]:
-        for group in GROUPS if world.rounds < MAX_ROUNDS else ():
+        for group in GROUPS if world.rounds < MAX_ROUNDS + (faults.kind == "paused") else ():
             for label, (marks, is_whole) in rounds(world, world.marks, group):
                 counts = is_whole and 0 in group and world.backup and not world.is_rolled_back
                 undone = (*world.undone, group)[-3:] if counts else ()
                 yield label, world._replace(marks=marks, rounds=world.rounds + 1, undone=undone)
             if faults.kind == "paused" and world.rounds == 1 and not world.paused:
-                yield f"a rival hears {group}", world._replace(paused=(world.marks, group))
+                yield (
+                    f"a rival hears {group}",
+                    world._replace(paused=(world.marks, group), rounds=2),
+                )
         if world.paused:
             for label, (marks, _) in rounds(world, *world.paused):
                 yield f"the rival resumes: {label}", world._replace(marks=marks, paused=None)

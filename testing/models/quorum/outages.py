@@ -1,9 +1,9 @@
 """Every timing of one decision that waits for the last place (Q2c to Q2e).
 
 The other two places have answered at tick 0. The last may be asked only later, needs one or two
-requests for its answer, and each request is answered, fails or hangs. The decision must not leave out
-a place that answers each request in time and fails at most once. It must leave out one that does not
-answer, and an outage that other requests have met must not be waited for again.
+requests for its answer, and each request is answered, fails or hangs. The decision must not leave
+out a place that answers each request in time and fails at most once. It must leave out one that
+does not answer, and must not wait again for an outage that other requests have met.
 """
 
 from typing import NamedTuple

@@ -141,9 +141,15 @@ impl Advance {
         new != *mark
     }
 
-    /// Changes a `mark` of `place`, unless that has gone back.
+    /// Changes a `mark` of `place`, unless that has gone back. It may have done so since it was heard, and
+    /// this process may have paused for many rounds.
     pub fn apply(&self, place: &Place, mark: &mut Mark) {
-        if !place.is_sound(mark) {
+        let is_older = |&(index, counter): &(usize, u64)| match self.step {
+            _ if index == place.index() => mark.counter(index) < counter,
+            Step::Pair(count) => mark.pair_count(index) + 1 < count,
+            Step::Counter(_) => false,
+        };
+        if !place.is_sound(mark) || self.counters.iter().any(is_older) {
             return;
         }
         self.addresses.iter().for_each(|&it| mark.note_address(it));

@@ -1,5 +1,7 @@
 //! Tests of the marks: which places are sound, and what becomes of one that is not.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use object_store::memory::InMemory;
@@ -7,6 +9,7 @@ use object_store::{ObjectStore, ObjectStoreExt};
 use tidemark_bucket::format::{Mark, PlaceInfo, Segment};
 use tidemark_bucket::{Error, Nonce, Prefix};
 use tidemark_crdt::Position;
+use tokio::time::{sleep, timeout};
 
 use super::*;
 
@@ -44,6 +47,25 @@ impl Database {
     fn connect(&self) -> Quorum {
         let index_of = |place: &PlaceInfo| NAMES.iter().position(|&it| it == place.name).unwrap();
         Quorum::connect(&self.first, 0, |place| Ok(self.direct(index_of(place)))).unwrap()
+    }
+
+    /// A process that cannot reach the place at `down`.
+    fn connect_without(&self, down: usize) -> Quorum {
+        let connect = |place: &PlaceInfo| match NAMES.iter().position(|&it| it == place.name) {
+            Some(index) if index != down => Ok(self.direct(index)),
+            _ => Ok(Bucket::unusable(Error::Unreachable("it is down".into()), Env::system(0))),
+        };
+        Quorum::connect(&self.first, 0, connect).unwrap()
+    }
+
+    async fn mark(&self, index: usize) -> Bytes {
+        self.direct(index).get(ObjectKey::Mark(self.first.places.id())).await.unwrap().unwrap()
+    }
+
+    async fn put_back(&self, index: usize, mark: &Bytes) {
+        for key in ObjectKey::Mark(self.first.places.id()).with_twin() {
+            self.direct(index).put(key, mark.clone()).await.unwrap();
+        }
     }
 
     async fn empty(&self, index: usize) {
@@ -188,4 +210,51 @@ async fn the_upgrade_does_without_one_place_which_is_replaced_when_it_answers() 
     let quorum = database.connect();
     quorum.begin_replacement(&mut Nonce(7)).await.unwrap();
     assert!(quorum.newest().are_all_sound().await.unwrap());
+}
+
+async fn keep_marks(quorum: Quorum, seconds: u64) {
+    timeout(Duration::from_secs(seconds), quorum.keep_marks(|| true)).await.unwrap_err();
+}
+
+#[tokio::test(start_paused = true)]
+async fn rounds_between_two_places_show_a_rollback_and_rounds_with_the_third_do_not_hide_it() {
+    let database = Database::new().await;
+    keep_marks(database.connect_without(2), 5).await;
+    let old = database.mark(0).await;
+    keep_marks(database.connect_without(2), 5).await;
+    assert_eq!(database.unsound().await, [0; 0]);
+    database.put_back(0, &old).await;
+    assert_eq!(database.unsound().await, [0]);
+
+    keep_marks(database.connect_without(1), 60).await;
+    assert_ne!(database.mark(0).await, old);
+    assert_eq!(database.unsound().await, [0]);
+    database.connect().refill_at_rest().await.unwrap();
+    assert_eq!(database.unsound().await, [0; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn rounds_between_two_places_lift_no_counter_past_the_record_of_the_third() {
+    let database = Database::new().await;
+    let old = [database.mark(0).await, database.mark(1).await];
+    keep_marks(database.connect(), 7).await;
+    database.put_back(0, &old[0]).await;
+    database.put_back(1, &old[1]).await;
+    keep_marks(database.connect_without(2), 60).await;
+    assert_eq!(database.unsound().await, [0, 1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn several_keepers_make_no_more_rounds_than_one() {
+    let database = Database::new().await;
+    let round = async || {
+        Mark::decode(database.first.places.id(), &database.mark(0).await).unwrap().last_round()
+    };
+    let before = round().await;
+    let keep = async |start_ms| {
+        sleep(Duration::from_millis(start_ms)).await;
+        keep_marks(database.connect(), 21).await;
+    };
+    futures::join!(keep(0), keep(0), keep(300), keep(900));
+    assert_eq!(round().await - before, 10);
 }

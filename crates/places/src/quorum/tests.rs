@@ -1,3 +1,4 @@
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -198,4 +199,60 @@ async fn an_emptied_place_counts_only_once_it_has_the_entries_of_the_others() {
     quorum.refill_at_rest().await.unwrap();
     quorum.own().check_mark().await.unwrap();
     assert_eq!(emptied.get(TIDE.with_twin()[1]).await.unwrap(), Some(tide));
+}
+
+/// Decides with a last place that gives this `answer`. Returns whether that is heard, and when.
+async fn decide<F>(quorum: &Quorum, answer: impl Fn(Place) -> F) -> (bool, u128)
+where
+    F: Future<Output = Result<()>> + Send + 'static,
+{
+    let began = Instant::now();
+    let request = |place: Place| match place.index() {
+        2 => answer(place).boxed(),
+        _ => sleep(Duration::from_millis(200)).map(Ok).boxed(),
+    };
+    let answers = quorum.ask_for_absence(Kind::SegmentRead, Purpose::Decide, request, |_| false);
+    (answers.await.unwrap().is_complete(), began.elapsed().as_millis())
+}
+
+fn refusal() -> Result<()> {
+    Err(Error::Unreachable("refused".into()))
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_failed_request_does_not_make_a_place_down() {
+    let ((quorum, _), requests) = (new_quorum().await, AtomicUsize::new(0));
+    let fails_once = |_| {
+        let is_first = requests.fetch_add(1, Relaxed) == 0;
+        async move { if is_first { refusal() } else { Ok(()) } }
+    };
+    assert_eq!(decide(&quorum, fails_once).await, (true, 300));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_outage_is_waited_for_once_and_again_after_the_place_may_have_returned() {
+    for (hangs, limit_ms) in [(true, 2_500), (false, 2_700)] {
+        let (quorum, _) = new_quorum().await;
+        let dead = |_| async move { if hangs { pending().await } else { refusal() } };
+        assert_eq!(decide(&quorum, dead).await, (false, limit_ms));
+        assert!(matches!(decide(&quorum, dead).await, (false, ..300)));
+        sleep(Duration::from_secs(10)).await;
+        assert!(decide(&quorum, |_| sleep(Duration::from_secs(2)).map(Ok)).await.0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_place_gets_the_whole_time_for_each_request_although_it_is_asked_last() {
+    let (quorum, _) = new_quorum().await;
+    let slow = |place: Place| async move {
+        for _ in 0..2 {
+            sleep(Duration::from_millis(2_400)).await;
+            place.bucket().list(tidemark_bucket::Prefix::Logs, 1).await?;
+        }
+        Ok(())
+    };
+    let third = &quorum.places()[2];
+    third.note_failure(Kind::SegmentRead, Instant::now());
+    assert!(third.take_trial(Kind::SegmentRead));
+    assert_eq!(decide(&quorum, slow).await, (true, 5_000));
 }

@@ -1,6 +1,7 @@
 //! Random runs in which one place of a quorum forgets while *another* is slow or down, or in which
 //! all three are restored. Logs and terms keep ending meanwhile, since that is when absence is judged.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use tidemark_bucket::ObjectKey;
@@ -12,12 +13,16 @@ use super::mirrors::faults::{BucketFault, fail_bucket, impair};
 use super::quorum_takeovers::{forget, stop_gatherers};
 use super::{RECOVERS_IN, Workload, heal, recover};
 use crate::oracle::ensure;
-use crate::{Damage, Node, Plan, Region, Report, SimRng, Violation, World, simulate};
+use crate::{Cut, Damage, Node, Plan, Region, Report, SimRng, Violation, World, simulate};
 
 /// A rollback shows if it undoes this much time without a fault (`docs/quorum.md` says about 4 s).
 const EVIDENT_ROLLBACK: Duration = Duration::from_secs(6);
 /// A place that is at most this much later than usual does not count as down.
 const MAX_SLOWNESS_MS: u64 = 2_000;
+/// Two such answers in a row take longer than a place may be silent, and one does not.
+const SLOW_ANSWER_MS: RangeInclusive<u64> = 1_300..=2_400;
+/// A place that has forgotten earlier has been replaced after this long.
+const REPLACED_IN: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, Debug)]
 enum Row {
@@ -39,7 +44,13 @@ pub(super) fn run(seed: u64, plan: Plan, rng: &SimRng, level: Level) -> Report {
     let row = if rng.chance(0.1) { AllRestored } else { row };
     let plan = Plan { quorum: true, mirrors: false, compactors: plan.compactors.max(2), ..plan };
     let plan = if rng.chance(0.3) { super::keyed::plan(plan, rng) } else { plan };
-    simulate(seed, plan, level, async |world| scenario(world, row).await)
+    simulate(seed, plan, level, async |world| {
+        scenario(world, row).await?;
+        if matches!(row, ForgetsWhileOtherIsSlow) {
+            leave_writes_to_a_slow_place(world).await?;
+        }
+        Ok(())
+    })
 }
 
 async fn scenario(world: &World, row: Row) -> Result<(), Violation> {
@@ -93,6 +104,31 @@ async fn scenario(world: &World, row: Row) -> Result<(), Violation> {
     recover(world, clients, world.watcher(workload.any_prefix(rng))).await?;
     ensure!(late.is_none(), Progress, "all else held, but {late:?} took writes again too late");
     Ok(())
+}
+
+/// One place misses the last writes, and a second forgets them. The third, which alone has them, answers just
+/// in time, and the processes that crash have yet to measure it.
+async fn leave_writes_to_a_slow_place(world: &World) -> Result<(), Violation> {
+    let rng = world.rng();
+    let ((forgetful, slow), workload) = (super::quorum::two_regions(rng), Workload::any(rng));
+    let absent = Region::ALL.into_iter().find(|it| ![forgetful, slow].contains(it));
+    let absent = world.bucket(absent.expect("there are three")).link();
+    tracing::info!(?forgetful, ?slow, ?workload);
+    world.compactors.iter().for_each(Node::start);
+    let clients = workload.start(world);
+    sleep(REPLACED_IN).await;
+    absent.cut_off(Cut::BLACK_HOLE);
+    sleep(rng.millis(1_000..=3_000)).await;
+    let backup = world.bucket(forgetful).back_up();
+    sleep(rng.millis(300..=3_000)).await;
+    let share = rng.pick(&[0.5, 1.0]);
+    world.nodes().filter(|_| rng.chance(share)).for_each(Node::kill);
+    absent.reconnect();
+    world.bucket(forgetful).roll_back(&backup);
+    world.bucket(slow).link().delay_answers(rng.millis(SLOW_ANSWER_MS), |_| true);
+    world.nodes().for_each(Node::start);
+    sleep(rng.millis(10_000..=30_000)).await;
+    recover(world, clients, world.watcher(workload.any_prefix(rng))).await
 }
 
 /// Until this is dropped, the place in `region` loses or damages objects that have twins, or else twins.

@@ -1,5 +1,7 @@
 //! One place of a quorum loses something, while another is slow or down.
 
+mod outages;
+
 use std::time::Duration;
 
 use tidemark_bucket::ObjectKey;
