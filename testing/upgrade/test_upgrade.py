@@ -2,6 +2,7 @@
 
 import base64
 import json
+import subprocess
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack
 from functools import partial
@@ -9,9 +10,10 @@ from pathlib import Path
 from signal import SIGKILL
 
 import pytest
-from cluster import wait_until
-from fleet import PLACES, Fleet, Json, Rows, call, op, open_archive, running, scan
+from cluster import send, wait_until
+from fleet import PLACES, Fleet, Json, Rows, by_name, call, op, open_archive, running, scan
 from interrupter import run_until_change
+from launcher import REGIONS
 from writes import together
 
 # These only guard against a hang. A test waits for several takeovers and snapshots.
@@ -228,6 +230,27 @@ def test_before_the_upgrade_nothing_changes_the_database(old: Loader, name: str)
         assert status != 0
         assert "tidemark upgrade" in logged
     fleet.run("upgrade", "--dry-run")
+    assert fleet.objects() == objects
+
+
+@pytest.mark.parametrize("layout", ["mirrors", "quorum"])
+def test_a_copy_from_before_the_upgrade_opens(old: Loader, layout: str) -> None:
+    fleet, record = old(f"format-4-last/{layout}")
+    objects = fleet.objects()
+    copies = {folder: at.removesuffix("db") + "copy" for folder, at in PLACES.items()}
+    for path, content in objects.items():
+        folder, _, key = path.partition("/")
+        if folder == "objects" or layout == "quorum":
+            send("PUT", f"{fleet.store.url}/{copies[folder]}/{key}", content)
+    places = [f"{name}=s3://{at}" for name, at in zip(REGIONS, copies.values(), strict=True)]
+
+    def run(*arguments: str) -> str:
+        line = [fleet.program, *arguments, f"--bucket={places[0]}"]
+        return subprocess.check_output(line, env=fleet.environment(), encoding="utf-8")
+
+    assert "tidemark upgrade" in run("places", "set", *places)
+    run("upgrade")
+    assert_whole(by_name([json.loads(it) for it in run("export").split("\n") if it]), record)
     assert fleet.objects() == objects
 
 

@@ -10,7 +10,7 @@
 
 use std::sync::Arc;
 
-use tidemark_bucket::format::{Features, Manifest};
+use tidemark_bucket::format::{Features, Manifest, RecentDeletes};
 use tidemark_bucket::{Bucket, Error as BucketError, ObjectKey, Prefix};
 use tidemark_places::Places;
 
@@ -128,6 +128,10 @@ async fn switch_format(store: &Store) -> Result<Arc<Manifest>> {
     // With the manifest vacant, a new compactor claims the next epoch without waiting.
     let switch = |new: &mut Manifest| {
         (new.features, new.compactor) = (new.features.union(Features::usual()), String::new());
+        // Format 4 listed no deletes, so the empty list must not pass for a complete one.
+        if new.opened {
+            new.recent_deletes = RecentDeletes::unknown_up_to(&new.header);
+        }
     };
     swap_old_manifest(store, switch).await
 }

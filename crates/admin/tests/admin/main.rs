@@ -26,6 +26,7 @@ mod quorum;
 mod quorum_places;
 mod quorum_rig;
 mod repair;
+mod restore;
 mod restored;
 mod returning;
 mod status;

@@ -5,8 +5,8 @@ use std::time::Duration;
 use futures::future::join_all;
 use object_store::memory::InMemory;
 use tidemark_admin::places::{Promoted, set};
-use tidemark_bucket::format::Segment;
-use tidemark_bucket::{ObjectKey, Prefix};
+use tidemark_bucket::format::{Features, Manifest, MirrorManifest, Segment};
+use tidemark_bucket::{Bucket, ObjectKey, Prefix};
 use tidemark_log::{PutOutcome, put_slot};
 use tidemark_replica::{Pull, RequestOptions};
 use tokio::time::{Instant, sleep, timeout};
@@ -138,4 +138,24 @@ async fn a_segment_that_a_paused_owner_sends_after_a_move_meets_a_seal() {
     let late = saved.next().next();
     let outcome = put_slot(&home, ObjectKey::Segment(late), Segment::empty(applied).encode(late));
     assert!(matches!(outcome.await, PutOutcome::Sealed(_)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_database_of_an_earlier_format_is_not_changed() {
+    let stores = Stores::new().await;
+    let [home, mirror] = [0, 1].map(|index| stores.connect(&place(index).url).unwrap());
+    let root = async |bucket: &Bucket| bucket.get(ObjectKey::Manifest).await.unwrap().unwrap();
+    let old =
+        Manifest { features: Features::FORMAT_4, ..Manifest::decode(&root(&home).await).unwrap() };
+    home.put(ObjectKey::Manifest, old.encode()).await.unwrap();
+    let of_mirror = MirrorManifest::decode(&root(&mirror).await).unwrap();
+    let of_mirror = MirrorManifest { snapshot: Some(old.clone()), ..of_mirror };
+    mirror.put(ObjectKey::Manifest, of_mirror.encode()).await.unwrap();
+
+    let without_home = Stores([InMemory::new(), stores.0[1].clone(), InMemory::new()]);
+    for stores in [&stores, &without_home] {
+        let refusal = stores.promote(1, true).await.unwrap_err().to_string();
+        assert!(refusal.contains("has format 4"), "{refusal}");
+        assert_eq!([root(&home).await, root(&mirror).await], [old.encode(), of_mirror.encode()]);
+    }
 }

@@ -138,6 +138,8 @@ mod tests {
 
     use super::*;
 
+    const DIGEST: u128 = 223_177_018_611_340_758_212_883_259_877_308_624_342;
+
     /// These make the keys of receipts that released programs have stored.
     #[test]
     fn the_digest_and_the_writes_of_the_same_rows_never_change() {
@@ -151,6 +153,6 @@ mod tests {
         };
         let checked = check((0..40).rev().map(row), &std::env::temp_dir()).unwrap();
         let writes = batches(checked.rows.into_rows().unwrap()).map(|it| it.unwrap().rows.len());
-        assert_eq!((checked.digest, Vec::from_iter(writes)), (0, vec![16, 12, 8, 4]));
+        assert_eq!((checked.digest, Vec::from_iter(writes)), (DIGEST, vec![16, 12, 8, 4]));
     }
 }

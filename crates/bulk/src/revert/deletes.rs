@@ -9,11 +9,16 @@ use tokio::sync::Mutex;
 use super::History;
 use crate::Error;
 
+/// A replica can test `not_deleted_since` only of a tide that is still kept, so no older one is named.
+const MAX_AGE_MS: u64 = 20_000;
+
 pub(super) struct Deletes<'a, H> {
     history: &'a H,
     keys: RefCell<BTreeSet<String>>,
     /// The last tide whose deletes have been looked for.
     tide: Cell<TideNo>,
+    /// When that was done, by the store's clock.
+    read_at_ms: Cell<u64>,
     /// Whether some tides were no longer kept.
     has_gap: Cell<bool>,
     may_have_gap: bool,
@@ -25,8 +30,17 @@ pub(super) struct Deletes<'a, H> {
 impl<'a, H: History> Deletes<'a, H> {
     /// No delete is known yet of those after the tide `since`.
     pub fn new(history: &'a H, since: TideNo, may_have_gap: bool) -> Self {
-        let (keys, has_gap, wanted, reading) = Default::default();
-        Self { history, keys, tide: since.into(), has_gap, may_have_gap, wanted, reading }
+        let (keys, read_at_ms, has_gap, wanted, reading) = Default::default();
+        Self {
+            history,
+            keys,
+            tide: since.into(),
+            read_at_ms,
+            has_gap,
+            may_have_gap,
+            wanted,
+            reading,
+        }
     }
 
     pub fn tide(&self) -> TideNo {
@@ -40,6 +54,12 @@ impl<'a, H: History> Deletes<'a, H> {
     /// Whether the row `key` counts as deleted. After a gap, each that is absent does.
     pub fn includes(&self, key: &str, is_absent: bool) -> bool {
         self.keys.borrow().contains(key) || is_absent && self.has_gap()
+    }
+
+    /// As [`Self::reach`], unless the tides have been read lately.
+    pub async fn keep_up_with(&self, tide: TideNo) -> Result<(), Error> {
+        let is_old = self.history.now_ms().abs_diff(self.read_at_ms.get()) > MAX_AGE_MS;
+        if is_old { self.reach(tide).await } else { Ok(()) }
     }
 
     /// Reads the tides up to `tide`, which a replica has applied.
@@ -63,6 +83,7 @@ impl<'a, H: History> Deletes<'a, H> {
             }
         }
         self.tide.set(upto);
+        self.read_at_ms.set(self.history.now_ms());
         Ok(())
     }
 }

@@ -427,6 +427,16 @@ mod tests {
     }
 
     #[test]
+    fn the_increments_of_a_large_row_are_in_its_first_write() {
+        let registers = |value| Value::from_iter((0..2500).map(|n| (format!("f{n}"), value)));
+        let then: RowValue = row(registers(1), json!({"n": 100}), json!({}));
+        let now: Row = row(registers(2), json!({"n": 1000}), json!({}));
+        let found = Difference::between("k", Some(&then), Some(&now), Facts::default(), &options());
+        let writes = ops::Ops::split(&RowId::new("t", "k"), found.unwrap().changes());
+        assert_eq!(Vec::from_iter(writes.iter().map(ops::Ops::counts)), [true, false, false]);
+    }
+
+    #[test]
     fn a_counter_beyond_64_bits_takes_several_increments() {
         let by = |change| if let Change::Incr { by, .. } = change { by } else { 0 };
         let steps = increments(&"n".into(), 2 * i128::from(i64::MIN) - 1).map(by);

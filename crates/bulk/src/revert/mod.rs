@@ -19,7 +19,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::pin::pin;
 
-use futures::{Stream, TryStreamExt, future};
+use futures::{Stream, TryStreamExt};
 use tidemark_client::{Client, RowId};
 use tidemark_crdt::{RowValue, TideNo, limits};
 
@@ -107,9 +107,11 @@ pub async fn revert(
     }
     let revert = Revert { start, history, deletes, options, show };
     let pairs = join(earlier, scan(start.client.clone(), &options.table, &options.prefix));
-    let differing = pairs.try_filter_map(|pair| {
-        let step = revert.compare(&pair);
-        future::ok(step.map(|step| revert.put_back(pair, step)))
+    let differing = pairs.try_filter_map(async |pair| {
+        if options.apply && !options.undelete {
+            revert.deletes.keep_up_with(pair.tide).await?;
+        }
+        Ok(revert.compare(&pair).map(|step| revert.put_back(pair, step)))
     });
     let (mut done, mut report) =
         (pin!(differing.try_buffered(WRITE_CONCURRENCY)), Report::default());

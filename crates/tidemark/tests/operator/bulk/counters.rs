@@ -168,3 +168,34 @@ async fn a_row_that_takes_many_writes_gets_each_counter_once() {
         assert_eq!(db.export().matches(":77").count(), 8000);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_load_that_an_earlier_version_began_is_finished_with_its_rows() {
+    let db = Database::start("--history 0", other()).await;
+    let now = std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    let add = format!("{} --add {now}", db.load());
+    // That version read `.5` as text. These are the rows, and so the keys, that it made of the file.
+    let earlier = |key: String| {
+        (key.clone(), json!({"registers": {"id": key, "w": ".5"}, "counters": {"n": 5}}))
+    };
+    db.operator.succeeds(&add, &file(keys(40).map(earlier)));
+    let csv = format!("id,n,w\n{}", String::from_iter(keys(40).map(|key| format!("{key},5,.5\n"))));
+    let flags = "--format csv --table t --key id --counter n";
+    db.operator.succeeds(&format!("{add} {flags}"), &csv);
+    assert_eq!(db.count(5), 40);
+
+    db.operator.succeeds(&format!("{} --add {} {flags}", db.load(), now + 1), &csv);
+    assert_eq!((db.count(10), db.export().matches(r#""w":0.5"#).count()), (40, 40));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_reverts_correct_each_of_many_counters_in_a_row_once() {
+    let names = || (0..2500).map(|number| format!("n{number}"));
+    let counters = Value::from_iter(names().map(|name| (name, 3)));
+    let mut db = Database::start("--history 1h", alike(4, json!({"counters": counters}))).await;
+    let good = db.export();
+    db.write(keys(4).flat_map(|key| names().map(move |name| row(&key).incr(&name, 900)))).await;
+    let reverts = [(); 2].map(|()| db.spawn(&db.revert("--apply")));
+    assert!(reverts.map(|it| it.wait_with_output().unwrap().status.success()).contains(&true));
+    assert_eq!(db.export(), good);
+}
