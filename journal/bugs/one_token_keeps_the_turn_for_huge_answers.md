@@ -15,6 +15,6 @@
 
 **Pages.** A page of a scan or a query now ends at an eighth of the budget, 8 MiB, so it needs no turn. To end it just under 24 MiB would not do, since a read that runs out of room reserves twice what it had. `fixed/slow_page_outlasts_anothers_timeout.py` is the test.
 
-**What is left.** A batch is of one version and a row is one value, so neither can end early. A slow reader of those still keeps the turn for 10 s: `security/slow_huge_answer_outlasts_anothers_timeout.py`. Less time to read would let any token end another's slow download, and a turn for each token would leave the memory unbounded.
+**A slow reader** of a batch or a row kept the turn for 10 s, until [such answers were spooled](slow_huge_answer_outlasts_anothers_timeout.md).
 
 **Found by** an independent test of access.

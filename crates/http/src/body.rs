@@ -40,6 +40,11 @@ enum Content {
         last: Option<Bytes>,
     },
     Stream(BoxStream<'static, Bytes>),
+    /// A whole body that is not in memory, of which `size` bytes are still to come.
+    SizedStream {
+        chunks: BoxStream<'static, Bytes>,
+        size: usize,
+    },
 }
 
 /// A 200 answer.
@@ -61,6 +66,14 @@ impl Body {
     /// A body that asks `chunks` for more only when the client has taken what came before.
     pub fn stream(chunks: impl Stream<Item = Bytes> + Send + 'static) -> Self {
         Self { content: Content::Stream(chunks.boxed()), request_guard: None }
+    }
+
+    /// As [`Self::stream`], for `size` bytes. If `chunks` end sooner, the client sees a broken answer.
+    pub(super) fn sized_stream(
+        chunks: impl Stream<Item = Bytes> + Send + 'static,
+        size: usize,
+    ) -> Self {
+        Self { content: Content::SizedStream { chunks: chunks.boxed(), size }, request_guard: None }
     }
 
     /// A body of `chunks`, which have exactly `size` bytes, and then `last`. If it is large, each
@@ -91,7 +104,7 @@ impl Body {
     pub fn hold(&mut self, guard: impl Send + 'static) {
         let last = match &mut self.content {
             Content::Whole(last) | Content::Chunks { last, .. } => last.as_mut(),
-            Content::Stream(_) => None,
+            Content::Stream(_) | Content::SizedStream { .. } => None,
         };
         if let Some(bytes) = last {
             *bytes = with_guard(bytes.clone(), guard);
@@ -135,6 +148,9 @@ impl hyper::body::Body for Body {
                 Poll::Ready(chunks.next().inspect(|it| *size -= it.len()).or_else(|| last.take()))
             }
             Content::Stream(chunks) => chunks.poll_next_unpin(context),
+            Content::SizedStream { chunks, size } => {
+                chunks.poll_next_unpin(context).map(|next| next.inspect(|it| *size -= it.len()))
+            }
         };
         next.map(|chunk| chunk.map(|chunk| Ok(Frame::data(chunk))))
     }
@@ -143,6 +159,7 @@ impl hyper::body::Body for Body {
         match &self.content {
             Content::Whole(last) | Content::Chunks { last, .. } => last.is_none(),
             Content::Stream(_) => false,
+            Content::SizedStream { size, .. } => *size == 0,
         }
     }
 
@@ -155,6 +172,7 @@ impl hyper::body::Body for Body {
                 SizeHint::with_exact((size + last.as_ref().map_or(0, Bytes::len)) as u64)
             }
             Content::Stream(_) => SizeHint::default(),
+            Content::SizedStream { size, .. } => SizeHint::with_exact(*size as u64),
         }
     }
 }

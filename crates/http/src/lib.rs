@@ -14,6 +14,7 @@
 //! - `pauses` tells which connections may still hold requests from a pause of the process.
 //! - `bearer` finds a request's token, and `budget` bounds the requests and bytes in flight.
 //!   `read_shares` divides the reads among clients, and `unsent` bounds the answers that clients have not read.
+//!   `spool` moves the huge ones to the disk.
 //! - `body` reads requests and carries answers, and `problem` is the one form of every error.
 //!
 //! What requests *mean* is decided by a [`Handler`]. There is no router or middleware stack in
@@ -38,6 +39,7 @@ mod pushback;
 mod read_shares;
 mod slots;
 mod socket;
+mod spool;
 mod stream_table;
 mod timeout_stream;
 mod tls;
@@ -55,6 +57,7 @@ pub use listener::Listener;
 pub use problem::{KeyedFields, Problem};
 pub use read_shares::ReadShares;
 pub use slots::Slots;
+pub use spool::Spool;
 pub use tls::Certificate;
 pub use unsent::{AnswerMemory, Unsent};
 

@@ -3,6 +3,8 @@
 use std::sync::atomic::AtomicUsize;
 use std::sync::{Arc, OnceLock};
 
+use tokio::sync::Mutex;
+
 use super::{Budget, Permit};
 
 /// What counts as few is the limit divided by this.
@@ -18,6 +20,7 @@ pub struct TokenUsage {
     request_bytes: Arc<AtomicUsize>,
     audit_bytes: Arc<AtomicUsize>,
     streams: Arc<AtomicUsize>,
+    spool_turn: Arc<Mutex<()>>,
 }
 
 impl TokenUsage {
@@ -29,6 +32,11 @@ impl TokenUsage {
     /// The token's half of the `budget` for lines that wait for the audit log.
     pub fn share_of_audit_bytes(&self, budget: &Budget) -> Budget {
         budget.share_for(&self.audit_bytes, 4)
+    }
+
+    /// Held by the token's one answer that may be on the disk.
+    pub(super) fn spool_turn(&self) -> Arc<Mutex<()>> {
+        self.spool_turn.clone()
     }
 
     pub(super) fn share_of_streams(&self, budget: &Budget) -> Budget {

@@ -96,10 +96,12 @@ impl Args {
         };
         config.check().map_err(anyhow::Error::msg)?;
         let url = &self.bucket.to_string();
+        let mut service = self.service;
+        service.spool_folder = Some(self.data.clone());
         let open = async {
             let replica = Replica::open(url, &self.data, config).await;
             replica.map(Node::Replica).with_context(|| format!("cannot open {url}"))
         };
-        process::run(self.threads.get(), self.server.serve(self.service, &region, open))
+        process::run(self.threads.get(), self.server.serve(service, &region, open))
     }
 }

@@ -17,7 +17,7 @@ use self::reload::Reloadable;
 use crate::api::{Access, Api, Limits, Node};
 use crate::telemetry::{Telemetry, TransferPrices};
 use crate::{flags, process};
-use tidemark_http::{Budget, Certificate, Listener, Slots, Unsent};
+use tidemark_http::{Budget, Certificate, Listener, Slots, Spool, Unsent};
 
 /// Enough for a balancer that checks every second, and needs two failures.
 const EXPOSED_DRAIN: Duration = Duration::from_secs(5);
@@ -108,11 +108,19 @@ pub struct ServiceFlags {
     // See journal/access.md.
     #[arg(long, env = "TIDEMARK_AUDIT_LOG", value_name = "FILE", help_heading = "Security")]
     audit_log: Option<PathBuf>,
+
+    /// Where huge answers wait for their clients.
+    #[arg(skip)]
+    pub spool_folder: Option<PathBuf>,
 }
 
 impl ServiceFlags {
-    pub const NONE: Self =
-        Self { drain: Some(Duration::ZERO), allow_origin: Vec::new(), audit_log: None };
+    pub const NONE: Self = Self {
+        drain: Some(Duration::ZERO),
+        allow_origin: Vec::new(),
+        audit_log: None,
+        spool_folder: None,
+    };
 }
 
 impl ServerFlags {
@@ -135,7 +143,7 @@ impl ServerFlags {
         let listener = Listener::bind(self.listen, certificate.clone()).with_context(|| {
             format!("cannot listen on {}; choose another --listen", self.listen)
         })?;
-        let limits = self.limits();
+        let limits = self.limits(service.spool_folder);
         let (connections, requests) = (limits.connections.clone(), limits.requests.clone());
         tidemark_batching::only_while(move || requests.used() >= MIN_REQUESTS_TO_BATCH);
         tracing::info!(url = %listener.url(), tokens = access.tokens.is_some(), "listening");
@@ -211,7 +219,7 @@ impl ServerFlags {
         files.map(|(chain, key)| Certificate::load(chain, key)).transpose()
     }
 
-    fn limits(&self) -> Limits {
+    fn limits(&self, spool_folder: Option<PathBuf>) -> Limits {
         /// Descriptors for the bucket, the disk, and connections that get 429.
         const RESERVED_FILES: usize = 2048;
         let files = process::open_file_limit();
@@ -227,6 +235,7 @@ impl ServerFlags {
             requests: Budget::new(self.max_requests),
             bytes: Budget::new(max_bytes),
             unsent: Unsent::new(max_bytes),
+            spool: spool_folder.map(|folder| Spool::new(folder, max_bytes)),
         }
     }
 }
