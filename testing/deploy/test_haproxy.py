@@ -343,3 +343,33 @@ def test_a_write_whose_client_has_left_is_not_saved(cluster, balancer):
     time.sleep(1)
     with Client(balancer.url) as db:
         assert db.get(RowId("t", "k"), pull="strong").value is None
+
+
+def test_as_an_outage_begins_a_session_finds_its_write_at_a_stale_replica(cluster, spawn):
+    """The balancer learns late that the other two are cut off."""
+
+    def check_late(config):
+        writes, rest = config.split("\nbackend reads\n")
+        writes = re.sub(r"(server replica-[12] \S+)", r"\1 fall 1000", writes)
+        return f"{writes}\nbackend reads\n{rest}"
+
+    cluster.flags.update({f"replica-{number}": ["--hold=all"] for number in range(3)})
+    balancer = Balancer(cluster, spawn, check_late)
+    cluster.cut(1)
+    cluster.cut(2)
+    with Client(cluster.urls[0]) as db:
+        db.write([RowId("t", "k").incr("n")])
+        headers = {"Tidemark-Session": db.session_token}
+    begin_outage(cluster, balancer, [0])
+    for source in SOURCES[:4]:
+        with balancer.connect(source) as connection:
+            connection.request("GET", "/v1/tables/t/rows/k?timeout_ms=1000", headers=headers)
+            assert connection.getresponse().status == 200
+
+
+def test_a_client_reads_where_it_writes_while_another_replica_is_stale(cluster, balancer):
+    begin_outage(cluster, balancer, [0])
+    for source in SOURCES:
+        with balancer.connect(source) as connection:
+            log = call(connection, WRITE, INCREMENT)[1]["saved"]["log"]
+            assert call(connection, "/v1/status")[1]["log"] == log
