@@ -81,6 +81,11 @@ export class Replica {
   }
 }
 
+/** The replicas of `order`, which still holds among equals. */
+export function betterFirst(order: readonly Replica[]): Replica[] {
+  return [...order].sort((a, b) => RANK[a.health] - RANK[b.health]);
+}
+
 /** A client's replicas, nearest first. */
 export class Replicas {
   readonly all: readonly Replica[];
@@ -93,7 +98,7 @@ export class Replicas {
 
   /** Every replica: the better ones first, and among equals the nearer. */
   order(): Replica[] {
-    return [...this.all].sort((a, b) => RANK[a.health] - RANK[b.health]);
+    return betterFirst(this.all);
   }
 
   /** As `order`, without those that are unresponsive and resting, unless none is left. */

@@ -12,7 +12,7 @@ import type { Exchange } from "./exchange.js";
 import type { Fleet } from "./fleet.js";
 import { type Change, RowId, type WatchEvent } from "./model.js";
 import type { CallOptions, WatchOptions } from "./options.js";
-import type { Replica } from "./replicas.js";
+import { betterFirst, type Replica } from "./replicas.js";
 import { checkToken, isCovered, type Session } from "./session.js";
 import { after, sleep } from "./timers.js";
 
@@ -142,13 +142,14 @@ export class Watch implements AsyncIterableIterator<WatchEvent> {
       }
     }
     // Only this watch moves. It may have ended because it was read too slowly.
-    const order = last && this.fleet.replicas.orderFrom(last.replica, 1);
+    const order = last && betterFirst(this.fleet.replicas.orderFrom(last.replica, 1));
     const from = { ...this.options, bookmark: this.#bookmark, signal };
     const call = calls.watch<Exchange>(this.table, from);
     // Only the replica that gave a query's rows is known to have an index with the same fields.
     const index = last || !from.query ? {} : { index: `${this.table}.${from.query.index}` };
     const sent = this.session.token;
-    const { value: stream, replica } = await this.fleet.send({ ...call, ...index }, this.session, order);
+    const sending = this.fleet.send({ ...call, ...index }, this.session, order);
+    const { value: stream, replica } = await sending;
     const parser = new EventParser(this.options.rows ?? true);
     this.#connection = { stream, parser, replica, openedAt: performance.now(), sent };
     if (signal.aborted) stream.close();

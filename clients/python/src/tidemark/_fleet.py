@@ -55,8 +55,8 @@ DEFAULT_RETRY_FOR = 15.0
 GRACE = 1.0
 CONNECT_TIMEOUT = 2.0
 READY_CHECK_TIMEOUT = 1.0
-# A call waits this long for a nearer replica that it avoids to say that it is ready again.
-PROBE_TIMEOUT = 0.25
+# For a nearer replica to say that it is ready again. A new connection takes three round trips.
+PROBE_TIMEOUT = 2.0
 # How often a silent replica is asked again, while answers are stale.
 RECOVERY_POLL = 0.25
 # A replica that returns can give fresh answers before it takes writes.
@@ -209,10 +209,13 @@ class Fleet:
                 "the call waited for others in flight until its time was up, and was never sent"
             )
             raise Failure("overloaded", detail).as_error(attempts, "the client")
-        yield from self._probe_nearer_replica(deadline)
+        yield from self._probe_nearer_replica()
         order = self._health.order()
         if first is not None:
             order = [(first + step) % count for step in range(count)]
+            if call.is_stream:
+                # Each replica may take the whole timeout, so a watch may never get to the last.
+                order = self._health.better_first(order)
         rounds, made, is_in_doubt = 0, 0, False
         rest_ends: dict[int, float] = {}
         without_index: set[int] = set()
@@ -297,7 +300,7 @@ class Fleet:
                 raise error from (reply if isinstance(reply, Exception) else None)
             if made == len(order):
                 rounds, made = rounds + 1, 0
-                yield from self._probe_nearer_replica(deadline)
+                yield from self._probe_nearer_replica()
                 resting = [at for at, end in rest_ends.items() if time.monotonic() < end]
                 order = self._health.order_without(resting)
 
@@ -345,10 +348,14 @@ class Fleet:
         self._health.set(index, condition)
         self._keys.forget_home(index)
 
-    def _probe_nearer_replica(self, deadline: float) -> Plan[None]:
-        """Asks whether an avoided replica is ready again."""
+    def _probe_nearer_replica(self) -> Plan[None]:
+        """Asks in the background whether an avoided replica is ready again."""
         index = self._health.take_probe() if len(self.origins) > 1 else None
-        if index is not None and (yield from self._is_ready(index, PROBE_TIMEOUT, deadline)):
+        if index is not None:
+            yield Background(self._probe(index))
+
+    def _probe(self, index: int) -> Plan[None]:
+        if (yield from self._is_ready(index, PROBE_TIMEOUT, math.inf)):
             self._health.set(index, Condition.WORKING)
 
     def _await_recovery(self, index: int, until: float) -> Plan[None]:

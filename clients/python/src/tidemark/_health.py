@@ -2,7 +2,7 @@
 
 import math
 import time
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from dataclasses import dataclass
 from enum import IntEnum
 
@@ -51,7 +51,11 @@ class Health:
 
     def order(self) -> list[int]:
         """Every replica: the better ones first, and among equals the nearer."""
-        return sorted(range(len(self._replicas)), key=lambda at: self._replicas[at].condition)
+        return self.better_first(range(len(self._replicas)))
+
+    def better_first(self, order: Iterable[int]) -> list[int]:
+        """The replicas of `order`, which still holds among equals."""
+        return sorted(order, key=lambda at: self._replicas[at].condition)
 
     def order_without(self, resting: Collection[int]) -> list[int]:
         """As `order`, without those of `resting` that are unresponsive, unless none is left."""
