@@ -1,8 +1,8 @@
 //! Hinted handoff: the tides that a mirror has missed are copied from the home once it takes a new one
 //! (rule M8 in `docs/protocol.md`). A forced promotion stops at the first gap.
 //!
-//! An earlier gatherer's hints are gone with it. So a term also asks the mirror for each tide between
-//! the snapshot and its own first, newest first.
+//! An earlier gatherer's hints are gone with it, and a new mirror has none. So a term also asks the mirror
+//! for each tide between the snapshot and the first that it sends there, newest first.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -19,13 +19,13 @@ const MAX_MISSED_TIDES: usize = 4096;
 /// Each copy holds a tide in memory.
 const MAX_CONCURRENT_COPIES: usize = 4;
 
-/// The term's own missed tides wait for at most this many of earlier terms.
+/// The term's own missed tides wait for at most this many inherited ones.
 const MAX_INHERITED_BATCH: usize = 32;
 
 /// The tides that one mirror has not acknowledged.
 pub(super) struct Missed {
     own: Mutex<BTreeMap<TideNo, TideId>>,
-    /// Those of earlier terms, oldest first. The mirror probably has them.
+    /// Those from before the first that was sent, oldest first. The mirror probably has them.
     inherited: Mutex<Vec<TideId>>,
 }
 
@@ -33,14 +33,17 @@ pub(super) struct Missed {
 pub(super) struct Sending(Arc<Missed>, Option<TideId>);
 
 impl Missed {
-    /// For a term that follows the tide `last`, while the snapshot has those up to `folded`.
-    pub fn after(last: Option<&TideHeader>, folded: TideNo) -> Self {
-        let ids = |last: &TideHeader| {
-            let id = |tide| Some(TideId { term: last.term_of(tide)?, tide });
-            let oldest = folded.max(last.tide.saturating_sub(MAX_MISSED_TIDES as TideNo)) + 1;
-            (oldest..=last.tide).filter_map(id).collect()
+    /// For a mirror that is sent the tides from `first` on, while the snapshot has those up to `folded`.
+    /// The term `follows` that tide.
+    pub fn before(first: TideId, follows: Option<&TideHeader>, folded: TideNo) -> Self {
+        let id = |tide| {
+            let last = follows?;
+            let term = if tide > last.tide { first.term } else { last.term_of(tide)? };
+            Some(TideId { term, tide })
         };
-        Self { own: Mutex::default(), inherited: Mutex::new(last.map_or_else(Vec::new, ids)) }
+        let oldest = (folded + 1).max(first.tide.saturating_sub(MAX_MISSED_TIDES as TideNo));
+        let inherited = Mutex::new((oldest..first.tide).filter_map(id).collect());
+        Self { own: Mutex::default(), inherited }
     }
 
     pub fn sending(self: &Arc<Self>, slot: TideId) -> Sending {
@@ -79,6 +82,12 @@ impl Missed {
         let found = places.home().get(slot.key()).await?;
         if places.mirrors().iter().all(|it| it.info() != mirror.info()) {
             return Err(Error::Misconfigured(format!("{} is no longer a mirror", mirror.info())));
+        }
+        let folded = places.home().known_manifest().map(|(manifest, _)| manifest.header.tide);
+        if found.is_none() && folded.is_some_and(|folded| slot.tide > folded) {
+            // The tide is still on its way to the home.
+            self.own.lock().insert(slot.tide, slot);
+            return Ok(());
         }
         // The tide may have been swept, or have lost its slot to a seal.
         if let Some(bytes) = found.filter(|it| Tide::decode(slot.key(), it.clone()).is_ok()) {
