@@ -169,6 +169,15 @@ def test_a_database_of_format_4_keeps_its_rows_tokens_keys_and_past(old: Loader,
     check_upgraded(fleet, record)
 
 
+@pytest.mark.parametrize("layout", ["one-bucket", "mirrors", "quorum"])
+def test_a_database_of_format_5_opens_whole_with_no_upgrade(old: Loader, layout: str) -> None:
+    fleet, record = old(f"format-5/{layout}")
+    assert len(record["past"]) == 2
+    for at, rows in record["past"].items():
+        assert_equal(fleet.export(f"--at={at}"), rows)
+    check_upgraded(fleet, record)
+
+
 @pytest.mark.parametrize("name", ["format-3/killed", "format-4-last/quorum"])
 def test_an_upgrade_that_is_killed_again_and_again_loses_nothing(old: Loader, name: str) -> None:
     fleet, record = old(name)

@@ -67,7 +67,7 @@ def write_for(seconds):
 
 
 rig.must("places", "set", HOME, LONDON)
-is_far, has_policy = (CASE == it and not CONTROL for it in ("killed", "policies"))
+is_far, has_policy = (it == CASE and not CONTROL for it in ("killed", "policies"))
 compactor = rig.compactor("c", env=through(far_away) if is_far else None)
 replica = rig.replica("r", "london", env=through(by_policy) if has_policy else None).ready(60)
 write_for(14)

@@ -68,7 +68,8 @@ def race(row, writer, deleter, tides):
         deleting.result(),
     )
     print(
-        f"{row}: the delete got {deleted[0]} {deleted[1].get('saved', '')}, the keyed write {added[0]} {added[1].get('saved', '')}"
+        f"{row}: the delete got {deleted[0]} {deleted[1].get('saved', '')}, "
+        f"the keyed write {added[0]} {added[1].get('saved', '')}"
     )
     if added[0] == deleted[0] == 200 and added[1]["saved"] == deleted[1]["saved"]:
         return added[1]["saved"]["seq"]
@@ -94,7 +95,8 @@ for number in raced.values():
     pair = [
         it
         for it in objects
-        if it.startswith("tides/") and it.endswith(f"/{number:012}") or f"/tide-{number:012}-" in it
+        if (it.startswith("tides/") and it.endswith(f"/{number:012}"))
+        or f"/tide-{number:012}-" in it
     ]
     premise(
         len(pair) == 2 and all([rig.lose(it) for it in pair]),
