@@ -17,21 +17,24 @@ use tidemark_crdt::{Dot, LogId, Position, Write};
 use super::frame::{self, Kind};
 use super::tide::{deserialize_envelope, serialize_envelope};
 use super::{
-    Announcements, Features, Owners, Segment, TideEncoder, TideHeader, TideId, WriteTimes,
+    Announcements, Features, LostOps, Owners, Segment, TideEncoder, TideHeader, TideId, WriteTimes,
 };
 use crate::{Error, ObjectKey, Result};
 
 /// The segments that go into one tide.
 #[derive(Default)]
 pub struct Intake {
-    /// Their writes. The logs come in order of their ids, beginning at any of them.
-    pub writes: Vec<(Dot, Arc<Write>)>,
+    /// Their writes, in any order of the logs until they are [sorted](Self::sort).
+    writes: Vec<(Dot, Arc<Write>)>,
     /// The segments, without their writes.
     segments: Vec<(LogId, Segment)>,
     /// The log of the first write, even if that is dropped.
     first_log: Option<LogId>,
     /// Differs if `repair` has emptied or rewritten one of the segments.
     checksum: u32,
+    /// Whether the tide lists its [lost operations](Announcements::lost). Its cut says so, since an
+    /// earlier program made the same tide without them.
+    lists_lost: bool,
 }
 
 impl Intake {
@@ -42,9 +45,28 @@ impl Intake {
         let sum = frame::checksum(marks.map(u64::to_le_bytes).as_flattened(), position.log);
         self.checksum = self.checksum.wrapping_add(sum);
         self.first_log = self.first_log.or(writes.first().map(|_| position.log));
+        self.lists_lost = self.lists_lost || writes.iter().any(|it| it.can_displace_others());
         self.writes.extend((0..).map(|index| Dot { position, index }).zip(writes));
         let rest = Segment { writes: Vec::new(), carried: Vec::new(), ..segment };
         self.segments.push((position.log, rest));
+    }
+
+    /// Whether the segments have any write.
+    pub fn has_writes(&self) -> bool {
+        !self.writes.is_empty()
+    }
+
+    /// The writes, in their order in the tide.
+    pub fn writes(&mut self) -> &[(Dot, Arc<Write>)] {
+        self.sort();
+        &self.writes
+    }
+
+    /// Puts the writes in the order of [`Cut::slots`], however the logs were interleaved. The order
+    /// decides what a tide holds, and a cut records only the first log.
+    fn sort(&mut self) {
+        let first = self.first_log;
+        self.writes.sort_by_key(|(dot, _)| (Some(dot.position.log) < first, dot.position.log));
     }
 
     /// Returns the writes for the [`TideEncoder`] of the tide with `header`, and puts their times in
@@ -55,6 +77,8 @@ impl Intake {
         header: &TideHeader,
         announcements: &mut Announcements,
     ) -> Vec<(LogId, Arc<Write>)> {
+        self.sort();
+        announcements.lost = self.lists_lost.then(LostOps::default);
         let dropped = BTreeSet::from_iter(&announcements.dropped);
         let refused = BTreeMap::from_iter(announcements.refused.iter().copied());
         self.writes.retain_mut(|(dot, write)| {
@@ -119,6 +143,8 @@ impl Cut {
         let included = std::mem::take(&mut rest.vector.logs);
         let taken = possible_logs(before, header.vector.next_log)
             .map(|last| included.get(&last.log).map_or(0, |seq| 1 + seq - last.seq));
+        let lost = intake.lists_lost.then(LostOps::default);
+        let announcements = &Announcements { lost, ..announcements.clone() };
         Self {
             id: header.id(),
             repeats: 0,
@@ -178,6 +204,7 @@ impl Cut {
         header.owners = owners;
 
         announcements.cuts = cuts;
+        let intake = Intake { lists_lost: announcements.lost.is_some(), ..intake };
         let writes = intake.finish(before, &header, &mut announcements);
         let header = Arc::new(header);
         Ok(Some((header.clone(), TideEncoder::new(header, writes).encode(announcements))))
