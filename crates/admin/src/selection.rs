@@ -44,7 +44,7 @@ impl Selection {
 
     /// Fails if a file of the `found` rows would be empty because of the selection. A mistyped name must
     /// not replace a backup.
-    pub(crate) fn check_found(&self, found: u64) -> Result<(), Error> {
+    pub fn check_found(&self, found: u64) -> Result<(), Error> {
         if found > 0 || self.is_all() {
             return Ok(());
         }

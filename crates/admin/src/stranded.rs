@@ -1,15 +1,19 @@
 //! The writes that the sweeper keeps because no tide has them, although they may have been saved (rule
 //! S4 in `docs/protocol.md`). `verify` names them, and `repair` restores them or gives them up.
 
+use std::cmp::Reverse;
 use std::fmt;
 
-use tidemark_bucket::format::{Gathered, LogEnds, Tide, TideHeader, may_be_seal};
-use tidemark_bucket::{Nonce, ObjectKey, Prefix};
+use futures::{StreamExt, TryStreamExt, stream};
+use tidemark_bucket::format::{Gathered, LogEnds, Manifest, Tide, TideHeader, may_be_seal};
+use tidemark_bucket::{Bucket, Nonce, ObjectKey, Prefix};
 use tidemark_crdt::{Batch, Dot, Invalid, LogId, Position, Seq, Write, WriteKey};
 use tidemark_log::{Stranded, WasSaved, may_be_saved};
 
 use crate::walk::{Visitor, Walk};
 use crate::{Error, Progress, Result, Store};
+
+const COPY_CONCURRENCY: usize = 32;
 
 /// The stranded segments of one log that may hold saved writes.
 #[derive(Clone, Debug)]
@@ -68,6 +72,40 @@ pub(crate) async fn find_now(store: &Store) -> Result<Vec<KeptWrites>> {
         kept.extend((stranded.was_saved() != WasSaved::No).then_some(KeptWrites(stranded)));
     }
     Ok(kept)
+}
+
+/// Gives `to` the stranded segments in the buckets `from`, which may be about to leave. `head` is the
+/// tide of `manifest`, or a later one. The sweeper judges them as before.
+pub(crate) async fn copy_stranded(
+    from: &[Bucket],
+    to: &Bucket,
+    manifest: &Manifest,
+    head: &TideHeader,
+) -> Result<(), tidemark_bucket::Error> {
+    let mut listed = Vec::new();
+    for bucket in from {
+        let objects = bucket.list(Prefix::Logs, usize::MAX).await?;
+        listed.extend(objects.into_iter().map(|it| (it, bucket)));
+    }
+    let gathered = |log| {
+        let since = head.vector.is_retired(log).then_some(Gathered::Unknown);
+        manifest.gathered_of(log).or(since)
+    };
+    let segments = listed.iter().filter(|it| !may_be_seal(it.0.size)).map(|it| it.0.key);
+    let logs = Stranded::among(segments, gathered);
+    // A log's seals show whether `repair` has given it up. Another place's segment goes before one.
+    listed.retain(|(it, _)| {
+        matches!(it.key, ObjectKey::Segment(at) if logs.contains_key(&at.log)
+        && gathered(at.log).is_some_and(|it| !it.includes(at.seq)))
+    });
+    listed.sort_by_key(|(it, _)| (it.key, Reverse(it.size)));
+    listed.dedup_by_key(|(it, _)| it.key);
+    let copy = async |key, source: &Bucket| match source.get(key).await? {
+        Some(bytes) => to.create(key, bytes).await.map(drop),
+        None => Ok(()),
+    };
+    let copies = Vec::from_iter(listed.iter().map(|(it, source)| copy(it.key, source)));
+    stream::iter(copies).buffer_unordered(COPY_CONCURRENCY).try_collect().await
 }
 
 impl Visitor for LogEnds {

@@ -16,6 +16,7 @@ use tidemark_log::read_copy;
 use tokio::time::{Instant, sleep};
 
 use crate::Store;
+use crate::export::LaterObjects;
 use crate::store::Chain;
 use crate::verify::{Damage, Problem};
 use crate::{Error, Result};
@@ -102,13 +103,17 @@ impl Walk {
         Ok(walk)
     }
 
-    /// As [`Self::to_end`], but reads the copy of each damaged slot.
-    pub async fn past_damage(store: &Store) -> Result<Self> {
+    /// As [`Self::to_end`], but reads the copy of each damaged slot. Unless the tides then `suffice`, a
+    /// free slot is not taken for the end without evidence.
+    pub async fn as_far_as(store: &Store, suffice: impl Fn(&Self) -> bool) -> Result<Self> {
         let mut walk = Self::to_end(store, &mut ()).await?;
         while walk.damage.is_some() && walk.copies.insert(walk.end()) {
             walk.resume(store, &mut ()).await?;
         }
-        Ok(walk)
+        if suffice(&walk) || walk.damage.is_some() {
+            return Ok(walk);
+        }
+        Box::pin(LaterObjects::walk_to_proven_end(store)).await
     }
 
     /// Passes every tide after `manifest` to `visitor`, in a bucket that has lost its manifest.

@@ -13,13 +13,13 @@ use tidemark_crdt::TideNo;
 
 use crate::Result;
 use crate::Store;
-use crate::verify::{Content, Problem, TidesEnd, read_all};
+use crate::verify::{Content, Damage, Problem, TidesEnd, read_all};
 use crate::walk::Walk;
 
 const MAX_CONCURRENT_READS: usize = 32;
 
 /// The tides and the copies that existed when the export began.
-pub(super) struct LaterObjects {
+pub(crate) struct LaterObjects {
     /// The slots of the tides that have a copy.
     ///
     /// Only its tide shows that a proposal is saved, and nothing shows that the last tide is lost. A
@@ -49,6 +49,19 @@ impl LaterObjects {
         }
         let (tides, copies) = (BTreeMap::new(), BTreeMap::new());
         Ok(Self { copied_slots, generation, unread, tides, copies })
+    }
+
+    /// A walk through the copies, whose `damage` also says if the slot at its end has lost its tide.
+    pub async fn walk_to_proven_end(store: &Store) -> Result<Walk> {
+        let mut later = Self::list(store).await?;
+        let mut walk = Walk::through_copies(store, later.copied_slots.clone(), &mut ()).await?;
+        while later.read_after(store, walk.head.tide).await? {
+            walk.resume(store, &mut ()).await?;
+        }
+        if later.attest_end_of(&walk) {
+            walk.damage.get_or_insert(Damage::Missing);
+        }
+        Ok(walk)
     }
 
     /// Reads the listed objects beyond the tide `head`. Returns whether any were still unread.

@@ -30,6 +30,7 @@ use tidemark_crdt::{TideNo, VersionVector};
 
 use self::capture::Version;
 pub(crate) use self::capture::read_saved;
+pub(crate) use self::later::LaterObjects;
 use self::print::Format;
 pub use self::rows::Rows;
 pub(crate) use self::ungathered::Ungathered;

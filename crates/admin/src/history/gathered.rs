@@ -48,7 +48,7 @@ pub(super) async fn wait_for_saved(
 /// A walk to the newest tide. Also says whether no tide with rows can still come whose time is at most
 /// `time_ms`. Without that, the time would stand for other rows later.
 pub(super) async fn wait_for_time(store: &Store, time_ms: u64) -> Result<(Walk, bool)> {
-    let mut walk = Walk::past_damage(store).await?;
+    let mut walk = Walk::as_far_as(store, |it| date_ms(it.decided()) > time_ms).await?;
     let now = || now_ms(store.home());
     if time_ms > now().saturating_add(MAX_AHEAD.as_millis() as u64) {
         let (at, now) = (At::Time(time_ms), format_time(now()));

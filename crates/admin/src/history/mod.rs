@@ -66,3 +66,11 @@ pub(crate) async fn hold_pins(places: &Places, manifest: &Manifest) -> Result<Ve
 pub(crate) fn now_ms(bucket: &Bucket) -> u64 {
     bucket.corrected_time_ms(bucket.env().wall_clock_ms(), 0)
 }
+
+/// Runs a `read` of `places`, and repeats it if it times out.
+async fn repeated<T, F: Future<Output = tidemark_bucket::Result<T>>>(
+    places: &tidemark_places::Places,
+    read: impl Fn() -> F,
+) -> tidemark_bucket::Result<T> {
+    crate::Store::from(places).retrying().retry(|| Box::pin(read())).await
+}

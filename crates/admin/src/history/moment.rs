@@ -11,7 +11,7 @@ use tidemark_places::Places;
 use super::gathered::{date_ms, wait_for_time};
 use super::repaired::check_is_exact;
 use super::tides::Tides;
-use super::{At, format_time};
+use super::{At, format_time, repeated};
 use crate::walk::Walk;
 use crate::{Error, Result, Store};
 
@@ -26,7 +26,7 @@ pub(crate) struct Moment {
 
 impl Moment {
     pub async fn find(places: &Places, at: &At) -> Result<Self> {
-        Self::find_in(places, places.home().manifest().await?.value, at).await
+        Self::find_in(places, repeated(places, || places.home().manifest()).await?.value, at).await
     }
 
     /// As [`Self::find`], by the pins of a `manifest` that has just been read.
@@ -47,14 +47,18 @@ impl Moment {
         let base = match pin.or_else(|| history.pins.iter().rfind(is_earlier)) {
             _ if is_before_start => return Err(not_kept(&manifest, at)),
             _ if pin.is_none() && manifest.header.tide <= tide => manifest.clone(),
-            Some(pin) => pin::read(places, pin).await?,
+            Some(pin) => repeated(places, || pin::read(places, pin)).await?,
             None => return Err(not_kept(&manifest, at)),
         };
         Ok(Self { base, tide, head: Some(head) })
     }
 
     async fn of_snapshot(places: &Places, pin: &Pin) -> Result<Self> {
-        Ok(Self { base: pin::read(places, pin).await?, tide: pin.tide, head: None })
+        Ok(Self {
+            base: repeated(places, || pin::read(places, pin)).await?,
+            tide: pin.tide,
+            head: None,
+        })
     }
 
     /// The tides between the base and the version. A named snapshot may have more: those that were
@@ -86,7 +90,18 @@ pub(super) async fn last_tide(places: &Places, at: &At) -> Result<(TideNo, Arc<T
     let walk = |store| async move {
         match *at {
             At::Time(time_ms) => wait_for_time(&store, time_ms).await,
-            _ => Ok((Walk::past_damage(&store).await?, true)),
+            At::Tide(tide) => {
+                Ok((Walk::as_far_as(&store, |it| it.last_stored_tide() >= tide).await?, true))
+            }
+            At::Snapshot(ref name) => {
+                let has_tide = |walk: &Walk| {
+                    walk.manifest
+                        .history
+                        .named(name)
+                        .is_none_or(|it| it.tide <= walk.last_stored_tide())
+                };
+                Ok((Walk::as_far_as(&store, has_tide).await?, true))
+            }
         }
     };
     let (walk, is_final) = Store::from(places).read_across_moves(walk).await?;
@@ -157,9 +172,9 @@ pub(super) async fn read_numbered(
     head: &Arc<TideHeader>,
     tide: TideNo,
 ) -> Result<Option<Tide>> {
-    let header = unswept::header_for(places, head.clone(), tide).await?;
+    let header = repeated(places, || unswept::header_for(places, head.clone(), tide)).await?;
     let Some(term) = header.and_then(|header| header.term_of(tide)) else { return Ok(None) };
-    Ok(unswept::read(places, TideId { term, tide }).await?)
+    Ok(repeated(places, || unswept::read(places, TideId { term, tide })).await?)
 }
 
 pub(super) fn named<'a>(manifest: &'a Manifest, name: &str) -> Result<&'a Pin> {

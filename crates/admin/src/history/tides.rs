@@ -10,6 +10,7 @@ use tidemark_crdt::{Span, TideNo};
 use tidemark_history::{pack, unswept};
 use tidemark_places::Places;
 
+use super::repeated;
 use crate::{Error, Result};
 
 /// Each read holds a pack in memory.
@@ -88,8 +89,10 @@ impl Tides {
     async fn open(&mut self) -> Result<()> {
         let head = self.head.clone().ok_or_else(|| self.not_kept())?;
         let (places, span) = (self.places.clone(), self.span);
-        let manifest = places.home().manifest().await?.value;
-        if let Some(mut listed) = pack::after(&places, &manifest, span.after).await? {
+        let manifest = repeated(&places, || places.home().manifest()).await?.value;
+        if let Some(mut listed) =
+            repeated(&places, || pack::after(&places, &manifest, span.after)).await?
+        {
             let mut packs = std::mem::take(&mut listed.packs);
             if let Some(time_ms) = self.skip_until_ms {
                 // Only the first pack with a later tide is needed.
@@ -100,14 +103,18 @@ impl Tides {
             self.reading = read_packs(&places, packs, span).inspect(move |_| _ = &listed).boxed();
             return Ok(());
         }
-        let header = unswept::header_for(&places, head, span.after + 1).await?;
+        let header =
+            repeated(&places, || unswept::header_for(&places, head.clone(), span.after + 1))
+                .await?;
         let header = header.ok_or_else(|| self.not_kept())?;
         self.reaches = header.tide.min(span.upto);
         let read = move |tide| {
             let id = TideId { term: header.term_of(tide).expect("the lineage has it"), tide };
             let (env, places) = (places.env(), places.clone());
             env.spawn(async move {
-                unswept::read(&places, id).await?.ok_or(BucketError::Gone(id.key()))
+                repeated(&places, || unswept::read(&places, id))
+                    .await?
+                    .ok_or(BucketError::Gone(id.key()))
             })
         };
         let numbers = stream::iter(span.after + 1..=self.reaches);
@@ -129,7 +136,7 @@ fn read_packs(
     let places = places.clone();
     let read = move |pack: Pack| {
         let (env, places) = (places.env(), places.clone());
-        env.spawn(async move { pack::read(&places, &pack).await })
+        env.spawn(async move { repeated(&places, || pack::read(&places, &pack)).await })
     };
     let packs = stream::iter(packs).map(read).buffered(PACK_CONCURRENCY);
     packs.map_ok(|tides| stream::iter(tides).map(Ok)).try_flatten().boxed()

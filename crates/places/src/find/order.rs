@@ -3,10 +3,11 @@
 //! Generations do not show that, since a home that went back soon reaches the same numbers again. The
 //! evidence is a tide that has counted, and that is not in the home's chain.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use futures::future::try_join_all;
-use tidemark_bucket::format::{Entry, Manifest, PlaceInfo, Tide, TideId};
+use tidemark_bucket::format::{Entry, Manifest, PlaceInfo, Tide, TideHeader, TideId, may_be_seal};
 use tidemark_bucket::{Bucket, ObjectKey, Prefix, Result};
 
 use super::Objection;
@@ -35,10 +36,44 @@ impl Baseline<'_> {
         if by_root.is_some() || !is_mirror || self.manifest.places.is_quorum() {
             return Ok(by_root);
         }
-        let counted = self.counted_tides(&other.for_database(self.manifest.database)).await?;
-        // `repair` gives tides up on the operator's word, and leaves them in the mirrors.
-        let is_ahead = self.lacks_any(&counted, |key| matches!(key, ObjectKey::LossReport(_)));
-        Ok(is_ahead.await?.then(|| Objection::TidesAhead(place.clone())))
+        let last = self.last_tides(&other.for_database(self.manifest.database)).await?;
+        let counted =
+            |last: &[Arc<TideHeader>]| Vec::from_iter(last.iter().filter_map(|it| counted_by(it)));
+        if !self.lacks_any(&counted(&last)).await? {
+            return Ok(None);
+        }
+        let kept = Box::pin(self.without_given_up(last)).await?;
+        Ok(self.lacks_any(&counted(&kept)).await?.then(|| Objection::TidesAhead(place.clone())))
+    }
+
+    /// Those of a mirror's `last` tides that `repair` has not given up. It does that on the operator's
+    /// word, and leaves them in the mirrors. Its reports stay for ever, so each explains only its own loss.
+    async fn without_given_up(&self, last: Vec<Arc<TideHeader>>) -> Result<Vec<Arc<TideHeader>>> {
+        let (home, ours) =
+            (self.bucket.for_database(self.manifest.database), &self.manifest.header);
+        let listed = home.list(Prefix::Copies, usize::MAX).await?.into_iter().map(|it| it.key);
+        let reports = listed.filter(|key| matches!(key, ObjectKey::LossReport(_)));
+        let reports = try_join_all(Vec::from_iter(reports.map(|key| home.get(key)))).await?;
+        let losses = reports.iter().flatten().filter_map(|it| GivenUp::in_report(it));
+        let (losses, mut kept) = (BTreeSet::from_iter(losses), Vec::new());
+        for header in last {
+            let mut is_explained = false;
+            for loss in &losses {
+                is_explained |= match *loss {
+                    GivenUp::OtherHistory => header.diverges_from(ours),
+                    // The home went on from there in a new term, whose first tide the mirror's chain lacks.
+                    GivenUp::TidesFrom(tide) => {
+                        match header.term_of(tide).map(|term| TideId { term, tide }) {
+                            Some(first) if tide <= ours.tide => ours.conflicts_with(first),
+                            Some(first) => home.head(first.key()).await?.is_none_or(may_be_seal),
+                            None => false,
+                        }
+                    }
+                };
+            }
+            kept.extend((!is_explained).then_some(header));
+        }
+        Ok(kept)
     }
 
     /// As [`Self::compare`], without a look at the tides. While all is well this sends nothing, unless
@@ -58,12 +93,12 @@ impl Baseline<'_> {
         };
         let own = snapshot.filter(|it| it.database == self.manifest.database);
         let counted = Vec::from_iter(own.map(|it| it.header.id()));
-        let is_ahead = self.lacks_any(&counted, |_| false).await?;
+        let is_ahead = self.lacks_any(&counted).await?;
         Ok(is_ahead.then(|| Objection::SnapshotAhead(place.clone())))
     }
 
-    /// The tide that the last one of each term in `mirror` acknowledges.
-    async fn counted_tides(&self, mirror: &Bucket) -> Result<Vec<TideId>> {
+    /// The last tide of each term in `mirror`.
+    async fn last_tides(&self, mirror: &Bucket) -> Result<Vec<Arc<TideHeader>>> {
         let mut last_of = BTreeMap::new();
         for object in mirror.list(Prefix::Tides, usize::MAX).await? {
             if let ObjectKey::Tide(term, tide) = object.key {
@@ -74,22 +109,14 @@ impl Baseline<'_> {
         let read = |(term, tide)| async move {
             let key = TideId { term, tide }.key();
             let found = mirror.get(key).await?.and_then(|bytes| Tide::decode(key, bytes).ok());
-            Result::<_>::Ok(found.and_then(|Tide { header, .. }| {
-                let tide = header.acknowledged;
-                Some(TideId { term: header.term_of(tide)?, tide })
-            }))
+            Result::<_>::Ok(found.map(|it| it.header))
         };
         let found = try_join_all(Vec::from_iter(last_of.into_iter().map(read))).await?;
         Ok(found.into_iter().flatten().collect())
     }
 
-    /// Whether the home's chain lacks one of the `counted` tides, and no object among its copies
-    /// `explains` that.
-    async fn lacks_any(
-        &self,
-        counted: &[TideId],
-        explains: impl Fn(ObjectKey) -> bool,
-    ) -> Result<bool> {
+    /// Whether the home's chain lacks one of the `counted` tides.
+    async fn lacks_any(&self, counted: &[TideId]) -> Result<bool> {
         let home = self.bucket.for_database(self.manifest.database);
         let mut lacking = Vec::new();
         for &id in counted.iter().filter(|&&id| self.manifest.header.rules_out(id)) {
@@ -107,7 +134,7 @@ impl Baseline<'_> {
         let Some(now) = self.read_again().await? else { return Ok(false) };
         // With a newer copy only the manifest has gone back, which stops every process (rule X5).
         let is_newer = |key| matches!(key, ObjectKey::ManifestCopy(it) if it > now.generation);
-        Ok(!copies.iter().any(|it| is_newer(it.key) || explains(it.key))
+        Ok(!copies.iter().any(|it| is_newer(it.key))
             && lacking.iter().any(|&id| now.header.rules_out(id)))
     }
 
@@ -118,6 +145,33 @@ impl Baseline<'_> {
             Root::Mirror(it) if it.value.is_former_home() => None,
             _ => Some(self.manifest.clone()),
         })
+    }
+}
+
+/// The tide that `header` acknowledges.
+fn counted_by(header: &TideHeader) -> Option<TideId> {
+    let tide = header.acknowledged;
+    Some(TideId { term: header.term_of(tide)?, tide })
+}
+
+/// The tides that a repair has given up.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum GivenUp {
+    /// This one, and all that followed it.
+    TidesFrom(u64),
+    /// Those that had forked from the history which it kept.
+    OtherHistory,
+}
+
+impl GivenUp {
+    /// Released programs have stored reports with these words.
+    fn in_report(report: &[u8]) -> Option<Self> {
+        let text = String::from_utf8_lossy(report);
+        if let Some((_, rest)) = text.split_once("\n  Lost: tides ") {
+            return rest.split_once(' ')?.0.parse().ok().map(Self::TidesFrom);
+        }
+        let plans = ["put back the manifest's copy", "delete the objects of that history"];
+        plans.iter().any(|it| text.contains(it)).then_some(Self::OtherHistory)
     }
 }
 

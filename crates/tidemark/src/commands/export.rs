@@ -85,7 +85,7 @@ impl Args {
                 ensure!(!skip_corrupt, "--skip-corrupt works only with JSON Lines");
                 let exported = bar::with_progress(async |bar| {
                     let rows = Rows::open(&places, &options, bar.clone());
-                    parquet::export(rows, to, &options.temp, bar).await
+                    parquet::export(rows, &options.rows, to, &options.temp, bar).await
                 });
                 let (rows, tide) = exported.await?;
                 note!("Exported {} rows as of tide {tide}.", HumanCount(rows));

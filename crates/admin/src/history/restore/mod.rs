@@ -22,7 +22,7 @@ use tidemark_bucket::{Bucket, Error as BucketError, Nonce, ObjectKey, Prefix};
 use tidemark_crdt::{TideNo, VersionVector};
 use tidemark_places::Places;
 
-use super::{At, Moment, last_shared_tide, now_ms};
+use super::{At, Moment, last_shared_tide, now_ms, repeated};
 use crate::places::enclosing_place;
 use crate::{Error, Progress, Result};
 
@@ -76,7 +76,7 @@ async fn try_restore(
     threads: usize,
     progress: &dyn Progress,
 ) -> Result<Restored> {
-    let original = source.home().manifest().await?.value;
+    let original = repeated(source, || source.home().manifest()).await?.value;
     let name = plan::name_of(&original, at)?;
     let earlier = plan::read(target, original.database, &name).await?;
     if let Some(done) = check_target(target, earlier.as_ref()).await? {
@@ -185,7 +185,8 @@ async fn copy_files(
     let copy = |file: File| {
         let (from, into) = (source.clone(), into.clone());
         source.env().spawn(async move {
-            into.put_file(&file, tidemark_history::download(&from, &file).await?).await?;
+            let bytes = repeated(&from, || tidemark_history::download(&from, &file)).await?;
+            into.put_file(&file, bytes).await?;
             Ok::<_, Error>(file.size())
         })
     };

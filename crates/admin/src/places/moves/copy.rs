@@ -1,4 +1,4 @@
-//! Copying what a place that leaves may be one of only two to have: files, and seals.
+//! Copying what a place that leaves may be one of only two to have: files, seals and stranded segments.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -14,6 +14,7 @@ use tidemark_places::{ANSWER_TIMEOUT, Places, majority};
 use tokio::time::{Instant, timeout};
 
 use crate::places::promote::{COPY_CONCURRENCY, named_files, sizes_in};
+use crate::stranded::copy_stranded;
 use crate::{Progress, Result};
 
 /// Each copy holds a whole file in memory.
@@ -134,6 +135,25 @@ pub(super) async fn copy_seals(
             let puts = stream::iter(Vec::from_iter(puts)).buffer_unordered(COPY_CONCURRENCY);
             puts.try_collect::<()>().await?;
         }
+    }
+    Ok(())
+}
+
+/// Gives the places that had no say in the `old` list its stranded segments, which a single place may have.
+pub(super) async fn copy_kept_writes(
+    places: &Places,
+    manifest: &Manifest,
+    old: &PlaceList,
+) -> Result<()> {
+    let deciding = Vec::from_iter(old.home.iter().chain(&old.quorum).cloned());
+    let new =
+        Vec::from_iter(manifest.places.quorum.iter().filter(|it| !deciding.contains(it)).cloned());
+    if new.is_empty() {
+        return Ok(());
+    }
+    let sources = Vec::from_iter(reach(places, &deciding).await.into_iter().map(|it| it.bucket));
+    for target in reach(places, &new).await {
+        copy_stranded(&sources, &target.bucket, manifest, &manifest.header).await?;
     }
     Ok(())
 }

@@ -8,7 +8,7 @@ use tidemark_bucket::format::{Manifest, PlaceInfo, PlaceList};
 use tidemark_places::{ANSWER_TIMEOUT, Places};
 use tokio::time::{Instant, sleep};
 
-use super::copy::{copy_files, copy_seals, reach};
+use super::copy::{copy_files, copy_kept_writes, copy_seals, reach};
 use super::{OVERTAKEN, change_places};
 use crate::{Error, Progress, Result};
 
@@ -22,6 +22,7 @@ pub(super) async fn end_move(places: &Places, progress: &dyn Progress) -> Result
     let list = &covering.places;
     let old = list.leaving.as_deref().unwrap_or(list);
     copy_files(places, &covering, old, &list.quorum, progress).await?;
+    copy_kept_writes(places, &covering, old).await?;
 
     let unused = find_unused(places, list).await;
 

@@ -4,7 +4,7 @@
 //! 2. Swap the old home's manifest for a *final* one, which names the new home. From then on no
 //!    manifest is published there, no term begins, and each process that reads it exits.
 //! 3. Seal the last term and every live log, so that a paused process can add nothing.
-//! 4. Copy the tides, the segments that no tide has, the seals, the reports of losses, and the
+//! 4. Copy the tides, the segments that no tide has, also of retired logs, the seals, the reports of losses, and the
 //!    remaining files.
 //! 5. Commit the final manifest, and swap the mirror's manifest for the one that it holds.
 //!
@@ -28,8 +28,9 @@ use super::slots::{copy_kept_tides, copy_slot, seal_log, seal_tides};
 use super::{
     COPY_CONCURRENCY, MAX_ATTEMPTS, Promoted, Promotion, TOO_SLOW, Target, is_mirror_before,
 };
+use crate::export::LaterObjects;
 use crate::places::examine::unfit;
-use crate::walk::Walk;
+use crate::stranded::copy_stranded;
 use crate::{Error, Result};
 
 /// The database is stopped once a round of copying has found no more than this many files missing.
@@ -111,6 +112,7 @@ impl Promotion<'_> {
                 copy_missing(files.clone(), &manifest, &sources, to, progress),
                 copy_kept_tides(home, to, &manifest),
                 copy_loss_reports(home, to),
+                copy_stranded(std::slice::from_ref(home), to, &manifest, &head),
             )?;
             commit(old, home, &manifest).await?;
             if target.publish(&manifest, &revision).await? {
@@ -204,7 +206,7 @@ async fn may_have_lost_writes(
 
 /// Fails if the database has damage that only `repair` at the old home can get past.
 async fn check_can_move(home: &Bucket) -> Result<()> {
-    let walk = Walk::to_end(&home.into(), &mut ()).await?;
+    let walk = Box::pin(LaterObjects::walk_to_proven_end(&home.into())).await?;
     if walk.problem().is_some() || !walk.head.damaged_logs.is_empty() {
         return Err(Error::BadPlaces("the home has damaged objects; run `tidemark repair`".into()));
     }

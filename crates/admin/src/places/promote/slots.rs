@@ -15,6 +15,7 @@ use tidemark_log::{LogEnd, NoSegment, claim_slot, read_segment, seal_log_at};
 use super::COPY_CONCURRENCY;
 use super::files::put_slot;
 use crate::Result;
+use crate::export::LaterObjects;
 use crate::walk::{Visitor, Walk};
 
 /// Copies the tides that the snapshot of `manifest` covers and `keep` has left, for the watches and
@@ -63,10 +64,16 @@ pub(super) async fn seal_tides(
     // No gatherer has this term, so no mirror has been sent a tide of it.
     let successor = manifest.claim.ok_or_else(|| BucketError::lost(ObjectKey::Manifest))?;
     let mut passed = Passed::default();
+    let mut later = LaterObjects::list(&home.into()).await?;
     let mut walk = Walk::after(&home.into(), manifest.clone().into(), &mut passed).await?;
     while !walk.terms.contains(&successor) {
         if let Some(problem) = walk.problem() {
             return Err(BucketError::from(&problem).into());
+        }
+        // A seal in a slot that has lost its tide would cut off all later ones. A copy keeps it out.
+        later.read_after(&home.into(), walk.head.tide).await?;
+        if later.attest_end_of(&walk) && !later.copied_slots.contains(&walk.end()) {
+            return Err(BucketError::lost(walk.end()).into());
         }
         let slot = TideId { term: walk.term(), tide: walk.head.tide + 1 };
         claim_slot(home, slot, Seal { successor }.encode(slot.key()), || ()).await;

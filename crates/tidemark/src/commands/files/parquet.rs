@@ -4,15 +4,16 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use tidemark_admin::Progress;
 use tidemark_admin::export::Rows;
 use tidemark_admin::user_file::NewFile;
+use tidemark_admin::{Progress, Selection};
 use tidemark_crdt::TideNo;
 use tidemark_formats::ParquetTable;
 
-/// Writes `rows` to the file `to`. Returns how many they are, and their tide.
+/// Writes `rows`, which are those of `selection`, to the file `to`. Returns how many they are, and their tide.
 pub async fn export(
     rows: impl Future<Output = tidemark_admin::Result<Rows>>,
+    selection: &Selection,
     to: &Path,
     temp: &Path,
     bar: Arc<dyn Progress>,
@@ -26,6 +27,7 @@ pub async fn export(
         table.push(&row).with_context(failure)?;
         count += 1;
     }
+    selection.check_found(count)?;
     table.write(&mut file).and_then(|()| file.finish()).with_context(failure)?;
     Ok((count, rows.tide))
 }
