@@ -54,6 +54,8 @@ pub struct AuditedWrite<'a> {
     /// What a `refused` line has in place of large `rows`, and how many operations that omits.
     excerpt: Option<(Box<RawValue>, usize)>,
     has_attempt: bool,
+    /// Whether the attempt is on the disk, so that the write has gone on.
+    is_tried: bool,
     outcome: Event,
 }
 
@@ -172,6 +174,7 @@ impl AuditLog {
                 .then(|| excerpt(grant, ops, forbidden.first().copied())),
             rows,
             has_attempt: false,
+            is_tried: false,
             outcome: Event::Unknown,
         })
     }
@@ -194,13 +197,19 @@ impl AuditedWrite<'_> {
             count_failure();
             return Err(refusal());
         }
-        let written = self.log(Event::Attempt)?;
+        let (line, permit) = self.line(Event::Attempt)?;
+        let written = self.log.append(line, permit);
         self.has_attempt = true;
-        let written = timeout_at(deadline, written).await;
-        if written.is_err() && self.log.health.is_hanging() {
-            count_failure();
-        }
-        written.ok().and_then(Result::ok).ok_or_else(refusal)
+        let Ok(written) = timeout_at(deadline, written).await else {
+            if self.log.health.is_hanging() {
+                count_failure();
+            }
+            self.log.check()?;
+            let detail = "the time was up before the write was tried; raise `timeout_ms`";
+            return Err(Problem::new(Code::Timeout, detail));
+        };
+        self.is_tried = written.is_ok();
+        written.map_err(|_| refusal())
     }
 
     /// Sets the outcome: the write was saved, by an earlier attempt if it is `replayed`.
@@ -215,7 +224,8 @@ impl AuditedWrite<'_> {
         }
     }
 
-    fn log(&self, event: Event) -> Result<oneshot::Receiver<()>, Problem> {
+    /// The line of `event`, with its room in the queue.
+    fn line(&self, event: Event) -> Result<(Vec<u8>, Permit), Problem> {
         let (rows, omitted_ops) = match (event, &self.excerpt) {
             (Event::Refused { .. }, Some((rows, omitted))) => (rows, Some(*omitted)),
             _ => (&self.rows, None),
@@ -224,7 +234,7 @@ impl AuditedWrite<'_> {
         let line =
             Line { time, id, token, event, rows, omitted_ops, omitted_requests: None }.encode();
         let permit = self.room_in_queue(line.len())?;
-        Ok(self.log.append(line, permit))
+        Ok((line, permit))
     }
 
     /// The outcome of an attempt is never dropped. The attempts bound how many of those wait.
@@ -247,7 +257,11 @@ impl AuditedWrite<'_> {
 
 impl Drop for AuditedWrite<'_> {
     fn drop(&mut self) {
-        self.log(self.outcome).ok();
+        match self.line(self.outcome) {
+            Ok((line, permit)) if self.is_tried => self.log.send(Job::Outcome(line, permit)),
+            Ok((line, permit)) => drop(self.log.append(line, permit)),
+            Err(_) => {}
+        }
     }
 }
 

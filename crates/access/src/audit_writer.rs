@@ -2,6 +2,7 @@
 //!
 //! The lines that wait together are synced together, as in a group commit.
 
+use std::collections::VecDeque;
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
@@ -26,6 +27,8 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) enum Job {
     /// The sender is told once the line is on the disk.
     Append(Vec<u8>, Permit, oneshot::Sender<()>),
+    /// The outcome of a write that was tried. It is kept until the file takes it.
+    Outcome(Vec<u8>, Permit),
     Switch(File, PathBuf),
 }
 
@@ -72,7 +75,7 @@ impl Health {
 }
 
 pub(crate) fn run_jobs(file: File, jobs: &Receiver<Job>, health: &Health) {
-    let mut writer = Writer { file, health, unsynced: Vec::new(), failed: None };
+    let mut writer = Writer::new(file, health);
     loop {
         match jobs.recv_timeout(RETRY_INTERVAL) {
             Ok(first) => {
@@ -80,6 +83,7 @@ pub(crate) fn run_jobs(file: File, jobs: &Receiver<Job>, health: &Health) {
                 std::iter::once(first).chain(waiting).for_each(|job| writer.run(job));
             }
             Err(RecvTimeoutError::Timeout) if health.is_failing() => {
+                writer.append_outcomes();
                 writer.failed.take().into_iter().for_each(|line| _ = writer.append(line));
             }
             Err(RecvTimeoutError::Timeout) if health.space.lock().is_short() => {}
@@ -97,9 +101,15 @@ struct Writer<'a> {
     unsynced: Vec<oneshot::Sender<()>>,
     /// The last line, if it could not be written.
     failed: Option<Vec<u8>>,
+    /// No other line is written while any waits, so no further write is tried.
+    outcomes: VecDeque<(Vec<u8>, Permit)>,
 }
 
-impl Writer<'_> {
+impl<'a> Writer<'a> {
+    fn new(file: File, health: &'a Health) -> Self {
+        Self { file, health, unsynced: Vec::new(), failed: None, outcomes: VecDeque::new() }
+    }
+
     fn run(&mut self, job: Job) {
         match job {
             Job::Switch(next, path) => {
@@ -113,18 +123,34 @@ impl Writer<'_> {
                     self.unsynced.push(written);
                 }
             }
+            Job::Outcome(line, permit) => {
+                self.outcomes.push_back((line, permit));
+                self.append_outcomes();
+            }
         }
     }
 
-    /// A full disk may take part of a line, to which the next line would be joined. That is undone.
     fn append(&mut self, line: Vec<u8>) -> bool {
-        let file = &mut self.file;
-        let is_written = self.health.watch(|| {
-            let length = file.metadata()?.len();
-            file.write_all(&line).inspect_err(|_| drop(file.set_len(length)))
-        });
+        let is_written = self.append_outcomes() && self.write(&line);
         self.failed = (!is_written).then_some(line);
         is_written
+    }
+
+    /// Returns whether none is left.
+    fn append_outcomes(&mut self) -> bool {
+        while self.outcomes.front().is_some_and(|(line, _)| self.write(line)) {
+            self.outcomes.pop_front();
+        }
+        self.outcomes.is_empty()
+    }
+
+    /// A full disk may take part of a line, to which the next line would be joined. That is undone.
+    fn write(&self, line: &[u8]) -> bool {
+        let mut file = &self.file;
+        self.health.watch(|| {
+            let length = file.metadata()?.len();
+            file.write_all(line).inspect_err(|_| drop(file.set_len(length)))
+        })
     }
 
     /// A pipe or a terminal has nothing to sync.
@@ -136,7 +162,9 @@ impl Writer<'_> {
         };
         let waiting = std::mem::take(&mut self.unsynced);
         if self.health.watch(sync) {
-            self.health.is_failing.store(self.failed.is_some(), Relaxed);
+            self.health
+                .is_failing
+                .store(self.failed.is_some() || !self.outcomes.is_empty(), Relaxed);
             waiting.into_iter().for_each(|written| written.send(()).unwrap_or_default());
         }
     }
@@ -156,5 +184,31 @@ pub(crate) fn end_torn_line(mut file: &File, path: &Path) {
     _ = File::open(path).and_then(|it| it.read_exact_at(&mut last, offset));
     if last != *b"\n" {
         _ = file.write_all(b"\n");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_http::Budget;
+
+    use super::*;
+
+    #[test]
+    fn outcomes_wait_for_a_file_that_takes_them() {
+        let (log, health) = (tempfile::NamedTempFile::new().unwrap(), Health::default());
+        let mut writer = Writer::new(File::open(log.path()).unwrap(), &health);
+        let permit = || Budget::new(0).empty();
+        let attempt = |line: &str| Job::Append(line.into(), permit(), oneshot::channel().0);
+        writer.run(Job::Outcome("first\n".into(), permit()));
+        writer.run(attempt("refused\n"));
+        writer.run(Job::Outcome("second\n".into(), permit()));
+        writer.sync();
+        assert!(health.is_failing());
+
+        writer.file = log.reopen().unwrap();
+        writer.run(attempt("later\n"));
+        writer.sync();
+        assert!(!health.is_failing());
+        assert_eq!(std::fs::read_to_string(log.path()).unwrap(), "first\nsecond\nlater\n");
     }
 }
