@@ -14,7 +14,7 @@ use super::{ReadMetadata, reply};
 use crate::api::guarded::Guarded;
 use crate::api::input::Input;
 use crate::api::params::Vector;
-use crate::api::schema;
+use crate::api::{problem_in_session, schema};
 
 /// Room for the most values there may be, at their longest, and for a cursor that has them too.
 const MAX_QUERY_SIZE: usize = 8 << 20;
@@ -150,13 +150,23 @@ async fn answer(
     options: &RequestOptions,
     vector: Vector,
 ) -> Result<Response, Problem> {
+    let problem = |error| problem_in_session(replica, error, options);
     match (query.group, query.sum.is_some(), query.count) {
         (true, false, false) => Err(Problem::invalid("`group` needs `count` or `sum`")),
-        (true, ..) => reply(replica, replica.groups(query, options).await?, vector, groups).await,
-        (_, true, _) => reply(replica, replica.sum(query, options).await?, vector, totals).await,
-        (.., true) => reply(replica, replica.count(query, options).await?, vector, count).await,
+        (true, ..) => {
+            reply(replica, replica.groups(query, options).await.map_err(problem)?, vector, groups)
+                .await
+        }
+        (_, true, _) => {
+            reply(replica, replica.sum(query, options).await.map_err(problem)?, vector, totals)
+                .await
+        }
+        (.., true) => {
+            reply(replica, replica.count(query, options).await.map_err(problem)?, vector, count)
+                .await
+        }
         _ => {
-            let page = replica.query_into(query, options).await?;
+            let page = replica.query_into(query, options).await.map_err(problem)?;
             let bookmark = replica.bookmark_of(query, &page);
             reply_with_page(page, bookmark, vector)
         }
