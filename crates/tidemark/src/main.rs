@@ -14,6 +14,7 @@ mod bar;
 mod commands;
 mod flags;
 mod logging;
+mod negative_numbers;
 mod output;
 mod process;
 mod server;
@@ -53,7 +54,8 @@ struct Cli {
 fn main() -> ExitCode {
     // A server may be told to reload before it can catch that signal.
     process::hold_hangups();
-    let Cli { command, logs } = Cli::parse();
+    let words = Vec::from_iter(std::env::args_os());
+    let Cli { command, logs } = negative_numbers::parse(&words).unwrap_or_else(|it| it.exit());
     if !matches!(command, Command::Replica(_) | Command::Compactor(_)) {
         process::release_hangups();
     }

@@ -237,6 +237,7 @@ impl WriteFlags {
 
 /// Valid JSON stays JSON even when it is too large, so that the replica says so.
 pub(super) fn json_or_string(text: &str) -> Result<Json> {
+    let text = text.trim_start_matches(crate::negative_numbers::MARK);
     Ok(match serde_json::from_str::<&serde_json::value::RawValue>(text) {
         Ok(json) => Json::of(&json)?,
         // The parser reserves one name for the first key of an object.
