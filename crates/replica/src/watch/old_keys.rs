@@ -132,8 +132,17 @@ impl OldKeys {
         Ok(Some(Round { keys, upto, until: next.or(until), lacked_memory, _memory: memory }))
     }
 
+    /// Whether so many watches are catching up that they wait for rounds, and the cache can hold the
+    /// tides that this one needs. Each would read a pack for itself, but all share a tide's list.
+    fn prefers_tides(self: &Arc<Self>, wanted: &Wanted) -> bool {
+        // A watch holds this once, and its round once more.
+        let watches = Arc::strong_count(self) / 2;
+        let tides = wanted.span.upto.saturating_sub(wanted.span.after);
+        watches > MAX_ROUNDS && tides <= MAX_CACHED_TIDES as u64 / 2
+    }
+
     async fn lists(
-        &self,
+        self: &Arc<Self>,
         shared: &Shared,
         manifest: &Manifest,
         wanted: &Wanted,
@@ -141,6 +150,11 @@ impl OldKeys {
         let Some(listed) = pack::after(&shared.places, manifest, wanted.span.after).await? else {
             return self.lists_of_tides(shared, wanted).await;
         };
+        if self.prefers_tides(wanted)
+            && let Ok(Some(lists)) = self.lists_of_tides(shared, wanted).await
+        {
+            return Ok(Some(lists));
+        }
         let find = async |pack| {
             let _turn = self.fetch_turn(shared, 1).await;
             StoredList::find(&shared.places, pack, &wanted.keys).await
