@@ -21,7 +21,10 @@ for (const rows of results) {
   assert.deepEqual(keys, ["syd1", "syd2"]);
 }
 const live = await opening;
-await db.write([new RowId("t", "lhr2").set("depot", "LHR"), new RowId("t", "syd3").set("depot", "SYD")]);
+await db.write([
+  new RowId("t", "lhr2").set("depot", "LHR"),
+  new RowId("t", "syd3").set("depot", "SYD"),
+]);
 while (live.rows.size < 3) await live.next();
 assert.deepEqual([...live.rows.keys()].sort(), ["syd1", "syd2", "syd3"]);
 live.close();

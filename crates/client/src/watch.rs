@@ -367,7 +367,7 @@ impl Subscription {
             }
         };
         let rounds = self.fleet.begin(Some(first), Access::Read, ExpectedLatency::Slow);
-        Ok(self.fleet.retry_with(rounds, attempt, |_, _| {}).await?.0)
+        Ok(self.fleet.retry_with(rounds.better_first(), attempt, |_, _| {}).await?.0)
     }
 }
 

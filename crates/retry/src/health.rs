@@ -50,10 +50,15 @@ impl Health {
 
     /// Every replica: the better ones first, and among equals the nearer.
     pub fn order(&self) -> Vec<usize> {
-        let replicas = self.replicas();
-        let mut order: Vec<_> = (0..replicas.len()).collect();
-        order.sort_by_key(|&replica| replicas[replica].condition);
+        let mut order: Vec<_> = (0..self.replicas().len()).collect();
+        self.put_better_first(&mut order);
         order
+    }
+
+    /// Sorts `order` by health. It still holds among equals.
+    pub(crate) fn put_better_first(&self, order: &mut [usize]) {
+        let replicas = self.replicas();
+        order.sort_by_key(|&replica| replicas[replica].condition);
     }
 
     /// As [`Self::order`], without those of `resting` that are unresponsive, unless none is left.

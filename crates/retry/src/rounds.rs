@@ -100,6 +100,13 @@ impl Rounds<'_> {
         Self { began, ..self }
     }
 
+    /// Tries the better replicas first, for a call whose time may not last for a whole round.
+    #[must_use]
+    pub fn better_first(mut self) -> Self {
+        self.client.health.put_better_first(&mut self.order);
+        self
+    }
+
     /// The time until the call must end, if it has a deadline.
     pub fn until_deadline(&self) -> Option<Duration> {
         let Limits { retry_for, has_deadline, .. } = self.client.limits;
@@ -317,6 +324,15 @@ mod tests {
             let expected = if wait.is_zero() { attempts[0] - 1..=attempts[0] } else { 3..=4 };
             assert!(expected.contains(&attempts[1]), "{wait:?}: {attempts:?}");
         }
+    }
+
+    #[tokio::test]
+    async fn a_call_can_put_the_better_replicas_first() {
+        let client = Retries::new(4, Limits::default());
+        client.health.set(1, Condition::Unresponsive);
+        client.health.set(2, Condition::Degraded);
+        let rounds = client.begin(Some(1), Access::Read, ExpectedLatency::Slow).better_first();
+        assert_eq!(rounds.order, [3, 0, 2, 1]);
     }
 
     fn millis(ms: u64) -> Duration {
