@@ -31,14 +31,18 @@ def gatherer_among(urls: list[str]) -> str:
     return gathering()[0]
 
 
-def kill_with_ungathered_writes(fleet: Fleet, writer: Writer, urls: list[str]) -> None:
+def kill_with_ungathered_writes(
+    fleet: Fleet, writer: Writer, urls: list[str], is_quorum: bool = False
+) -> None:
     """Kills the replica that gathers, and the others before one of them can take over."""
     gatherer = gatherer_among(urls)
     others = [url for url in urls if url != gatherer]
     writer.prepare_race(urls, "segments")
     writer.prepare_race(urls, "across")
     # One replica misses the last tides, so its ungathered write is concurrent with gathered ones.
-    cut = json.dumps({"cut": "drop", "only": "reads"}).encode()
+    # In a quorum it must still read the marks, or it would save nothing.
+    folder = {"folder": "tides"} if is_quorum else {}
+    cut = json.dumps({"cut": "drop", "only": "reads"} | folder).encode()
     send("PUT", f"{fleet.store.url}/_store/faults/{fleet.name_of(others[-1])}", cut)
     writer.save(gatherer, half_of_pairs("raced/across-", 0, "gathered"), key="across")
     fleet.end([gatherer], SIGKILL)
@@ -128,7 +132,7 @@ def with_history(layout: Layout, fleet: Fleet, writer: Writer) -> None:
     gatherer_among(urls)
     writer.stage(urls, "tides")
     writer.claim(urls[0])
-    kill_with_ungathered_writes(fleet, writer, urls)
+    kill_with_ungathered_writes(fleet, writer, urls, layout == "quorum")
 
 
 @dataclass

@@ -83,9 +83,15 @@ impl Queueing {
         }
         self.samples.push_back(Sample { sent, took });
         let usual = median(&mut Vec::from_iter(self.samples.iter().map(|it| it.took)));
-        while self.medians.pop_back_if(|it| it.1 >= usual).is_some() {}
         while self.medians.pop_front_if(|it| now - it.0 >= RISE_TIME).is_some() {}
-        self.medians.push_back((now, usual));
+        // The median follows a rise late, and more so once requests are spaced out. To note the old
+        // latency again meanwhile would prolong the rise.
+        let is_outdated = !self.rise(now).is_zero()
+            && self.medians.front().is_some_and(|it| usual < it.1 + MIN_RISE);
+        if !is_outdated {
+            while self.medians.pop_back_if(|it| it.1 >= usual).is_some() {}
+            self.medians.push_back((now, usual));
+        }
         if self.samples.len() == GROUPS * GROUP_SIZE {
             if took >= min_rtt + MIN_WAIT && self.has_grown_beyond(min_rtt + MIN_WAIT) {
                 self.last_growth = Some(now);
@@ -187,6 +193,13 @@ mod tests {
             let (_, answered) = answers_that(has_risen, latency).last().unwrap();
             assert!(answered < 11.0, "{slow_share}: {answered}");
         }
+    }
+
+    #[test]
+    fn one_step_of_the_latency_shows_for_no_longer_than_the_rise_time() {
+        let latency = |sent, _| if sent > 5.0 { 0.32 } else { 0.02 };
+        let risen = Vec::from_iter(answers_that(has_risen, latency).map(|(_, answered)| answered));
+        assert!(risen[risen.len() - 1] - risen[0] <= RISE_TIME.as_secs_f64(), "{risen:?}");
     }
 
     #[test]

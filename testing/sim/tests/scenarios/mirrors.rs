@@ -370,10 +370,10 @@ fn a_mirror_gets_the_tides_that_it_has_missed() {
 
 #[test]
 fn a_mirror_gets_the_tides_that_a_dead_gatherer_has_not_sent() {
-    let mut plan = mirrored();
-    (plan.settings.keep, plan.settings.snapshot_every) = (secs(300), secs(60));
+    let mut plan = Plan { mirrors: true, ..Plan::default() };
+    plan.settings.snapshot_every = secs(60);
     run_scenario(plan, async |world| {
-        three_places(world).await?;
+        all_ready(world).await?;
         let (mirror, writing) = (world.bucket(Sydney), keep_writing(world));
         let tides_in = |region| {
             let (objects, newest) = (world.bucket(region).objects(), world.newest_tide());
@@ -392,7 +392,7 @@ fn a_mirror_gets_the_tides_that_a_dead_gatherer_has_not_sent() {
         expect(world, secs(12), "it has them", || missed.is_subset(&tides_in(Sydney))).await?;
         drop(writing);
         world.compactors.iter().for_each(Node::start);
-        converges(world).await
+        world.converge().await
     });
 }
 
