@@ -16,7 +16,7 @@ use tidemark_sim::{
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::cold_reads::{cold_row, hot_replicas, hundred_blocks};
-use crate::{expect, key, millis, run_scenario, secs, set};
+use crate::{all_ready, expect, key, millis, run_scenario, secs, set};
 
 /// No request from Sydney to the home is answered this soon.
 const OCEAN: Duration = Duration::from_millis(200);
