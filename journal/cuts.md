@@ -59,6 +59,13 @@ Only a further object that is stored before the answer could tell, and that is a
 
 **`repair` ends the history if a cut is gone.** It used to keep the later tides by guessing. That now takes the loss of a tide, its copy, a batch and its twin. If intact tides would be given up, it wants `--end-history`.
 
+**`repair` then gives up the proposals of those tides,** even those that had no rival (`losses/repair_gives_up_keyed_writes_of_lost_tides.py`). Two fixes were designed, and neither is built or modelled:
+
+- The next gatherer could judge a proposal again if only receipts guard it. But the copy of a receipt could then outlive the conditional write that it stands for, and a resend would be called saved. An attempt that was dropped could also beat the recorded refusal of its key.
+- `repair` could raise `checked` for a proposal whose key no other write has. But a gatherer may have accepted a resend between two steps of a repair, and the write would count twice.
+
+The first looks sound if it takes only proposals with operations, and only keys that one write has. A conditional write stays lost in either, since its tests are not stored.
+
 The history still refuses versions among the tides that format 4 has merged or deduced, for as long as it keeps those.
 
 ## Cost

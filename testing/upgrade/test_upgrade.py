@@ -225,6 +225,8 @@ def test_before_the_upgrade_nothing_changes_the_database(old: Loader, name: str)
         ["replica", *server, "--region=london"],
         ["compactor", *server[:1]],
         ["export"],
+        ["verify"],
+        ["repair", "--accept-loss"],
     ):
         status, _, logged = fleet.attempt(*command)
         assert status != 0

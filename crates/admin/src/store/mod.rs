@@ -148,6 +148,10 @@ impl Store {
     /// Finds out which places of a quorum are unsound or silent, so that every step does without them.
     pub(crate) async fn check_places(&self) -> Result<()> {
         let Some(quorum) = self.quorum() else { return Ok(()) };
+        // An earlier format has no marks, so each of its places would seem to have been emptied.
+        if let Some((manifest, _)) = self.home().known_manifest() {
+            manifest.features.require_present_format()?;
+        }
         self.retry(|| quorum.unfit_places()).await?;
         let silent = quorum.places().iter().filter(|it| it.is_silent(Kind::Read));
         if let [silent] = Vec::from_iter(silent)[..] {

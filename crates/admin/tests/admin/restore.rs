@@ -5,6 +5,7 @@ use std::sync::Arc;
 use object_store::memory::InMemory;
 use tidemark_admin::history::restore::restore;
 use tidemark_admin::history::{At, snapshots};
+use tidemark_bucket::format::RestorePlan;
 use tidemark_bucket::{Bucket, Env};
 use tidemark_crdt::{Change, Json, LogicalTime, Op};
 use tidemark_places::Places;
@@ -18,6 +19,18 @@ async fn restored_latest_write(db: &TestDb) -> LogicalTime {
     let target = || Bucket::new(store.clone(), Env::system(1));
     restore(&source, &At::Snapshot("s".into()), &target(), 1, &()).await.unwrap();
     target().manifest().await.unwrap().value.header.clocks.latest_write
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_plan_of_a_complete_restore_names_no_row() {
+    let (db, store) = (TestDb::in_use().await, Arc::new(InMemory::new()));
+    let (source, at) = (Places::from(&db.bucket), At::Tide(db.header.tide));
+    let target = || Bucket::new(store.clone(), Env::system(1));
+    for _ in 0..2 {
+        assert!(restore(&source, &at, &target(), 1, &()).await.unwrap().bytes > 0);
+        let plan = target().get(RestorePlan::KEY).await.unwrap().unwrap();
+        assert_eq!(RestorePlan::decode(&plan).unwrap().manifest.files().count(), 0);
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -124,6 +124,7 @@ async fn try_restore(
     // This fails if someone has created another database here meanwhile.
     let published = into.home().manifest().await?.value;
     into.home().store_manifest_copy(&published).await?;
+    plan::finish(target, &plan).await?;
     Ok(Restored { tide: plan.tide, bytes: manifest.files().map(File::size).sum(), reused_bytes })
 }
 
@@ -136,6 +137,7 @@ async fn check_target(target: &Bucket, plan: Option<&RestorePlan>) -> Result<Opt
         let found = Manifest::decode(&bytes).ok().filter(|found| Some(found.database) == own);
         let (plan, found) = plan.zip(found).ok_or_else(occupied)?;
         let manifest = target.manifest().await?.value;
+        plan::finish(target, plan).await?;
         // The first process to start seals the first term, and a seal is never swept.
         if !target.list(Prefix::Tides, 1).await?.is_empty() {
             return Err(Error::Refused(format!(

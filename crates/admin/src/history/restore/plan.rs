@@ -1,5 +1,5 @@
-//! Keeping the record of a restore in the target's bucket. It stays there, so that a restore which is
-//! run again can tell that it is complete.
+//! Keeping the record of a restore in the target's bucket. It stays there without its files, so that a
+//! restore which is run again can tell that it is complete.
 
 use tidemark_bucket::format::{Manifest, RestorePlan};
 use tidemark_bucket::{Bucket, InitError, Nonce, prove_store};
@@ -72,6 +72,18 @@ pub fn restart(plan: &mut RestorePlan, moment: &Moment) {
     plan.manifest.header = moment.base.header.clone();
     plan.manifest.runs = moment.base.runs.clone();
     plan.manifest.recent_deletes = moment.base.recent_deletes.clone();
+}
+
+/// Replaces the `plan` of a complete restore with one that names no row. A file's entry has two keys,
+/// which would otherwise outlast an erasure.
+pub async fn finish(target: &Bucket, plan: &RestorePlan) -> Result<()> {
+    let Manifest { database, header, settings, .. } = &plan.manifest;
+    let finished =
+        RestorePlan { manifest: Manifest::new(*database, header.term, *settings), ..plan.clone() };
+    if plan.manifest.files().next().is_some() {
+        target.put(RestorePlan::KEY, finished.encode()).await?;
+    }
+    Ok(())
 }
 
 fn other_restore() -> Error {

@@ -4,8 +4,8 @@
 //! 2. Swap the old home's manifest for a *final* one, which names the new home. From then on no
 //!    manifest is published there, no term begins, and each process that reads it exits.
 //! 3. Seal the last term and every live log, so that a paused process can add nothing.
-//! 4. Copy the tides, the segments that no tide has, also of retired logs, the seals, the reports of losses, and the
-//!    remaining files.
+//! 4. Copy the tides and their cuts, the segments that the snapshot lacks, also of retired logs, the
+//!    seals, the reports of losses, and the remaining files.
 //! 5. Commit the final manifest, and swap the mirror's manifest for the one that it holds.
 //!
 //! The first gatherer at the new home finds what it would after a crash of every process.
@@ -24,7 +24,7 @@ use tokio::time::timeout;
 
 use super::files::{copy_loss_reports, copy_missing, named_files};
 use super::final_manifest::{check_is_mirror, commit, freeze};
-use super::slots::{copy_kept_tides, copy_slot, seal_log, seal_tides};
+use super::slots::{copy_inputs_of_tides, copy_kept_tides, copy_slot, seal_log, seal_tides};
 use super::{
     COPY_CONCURRENCY, MAX_ATTEMPTS, Promoted, Promotion, TOO_SLOW, Target, is_mirror_before,
 };
@@ -111,6 +111,7 @@ impl Promotion<'_> {
                     .try_collect::<()>(),
                 copy_missing(files.clone(), &manifest, &sources, to, progress),
                 copy_kept_tides(home, to, &manifest),
+                copy_inputs_of_tides(home, to, &manifest, &head),
                 copy_loss_reports(home, to),
                 copy_stranded(std::slice::from_ref(home), to, &manifest, &head),
             )?;

@@ -18,6 +18,9 @@ use crate::Result;
 use crate::export::LaterObjects;
 use crate::walk::{Visitor, Walk};
 
+/// A busy fleet stores thousands of segments between two snapshots, and the database waits for them.
+const INPUT_CONCURRENCY: usize = 256;
+
 /// Copies the tides that the snapshot of `manifest` covers and `keep` has left, for the watches and
 /// the history. A mirror has only those that the gatherer's one PUT has reached.
 pub(super) async fn copy_kept_tides(
@@ -39,6 +42,34 @@ pub(super) async fn copy_kept_tides(
     };
     let copies = Vec::from_iter(missing.map(|it| copy(it.key)));
     stream::iter(copies).buffer_unordered(COPY_CONCURRENCY).try_collect().await
+}
+
+/// Copies the segments and the cuts of the tides from the snapshot of `manifest` up to `head`. `repair`
+/// makes a lost tide again from those.
+pub(super) async fn copy_inputs_of_tides(
+    home: &Bucket,
+    to: &Bucket,
+    manifest: &Manifest,
+    head: &TideHeader,
+) -> Result<(), BucketError> {
+    let list = |folder| home.list(folder, usize::MAX);
+    let (logs, copies) = futures::try_join!(list(Prefix::Logs), list(Prefix::Copies))?;
+    let is_input = |key: &ObjectKey| match *key {
+        // A log that has been retired since is copied with the stranded ones.
+        ObjectKey::Segment(at) => {
+            head.vector.logs.get(&at.log) >= Some(&at.seq) && !manifest.header.vector.includes(at)
+        }
+        key => key.last_cut() > Some(manifest.header.tide),
+    };
+    let copy = async |key| match home.get(key).await? {
+        Some(bytes) => to.put(key, bytes).await,
+        None => Ok(()),
+    };
+    let keys = logs.iter().chain(&copies).map(|it| it.key).filter(is_input);
+    stream::iter(Vec::from_iter(keys.map(copy)))
+        .buffer_unordered(INPUT_CONCURRENCY)
+        .try_collect()
+        .await
 }
 
 /// The tides that a walk has passed, and the last tide of each term before theirs.
