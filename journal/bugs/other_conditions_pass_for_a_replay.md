@@ -10,6 +10,6 @@ A receipt of an earlier program has no such number, and nor has one that came fr
 
 **The test** is `a_condition_differs_from_the_operation_that_has_its_bytes`.
 
-**The cost.** About ten more digits in the receipt of a conditional write, before compression.
+**The cost.** About ten more digits in the receipt of a conditional write, before compression. That made it larger than a part of the simulator's tiny files, and a split receipt never expired. So receipts are never split.
 
 **Found by** an independent test of rows.

@@ -114,7 +114,7 @@ impl SstWriter {
         let mut encoded = std::mem::take(&mut self.encoded);
         encoded.clear();
         row.encode(&mut encoded);
-        if encoded.len() > self.options.part_size {
+        if self.needs_parts(key, &encoded) {
             self.push_split(key, row.clone());
         } else {
             self.meta.tombstones += u32::from(row.has_tombstone());
@@ -127,9 +127,14 @@ impl SstWriter {
         self.encoded = encoded;
     }
 
+    /// A receipt is never split, since a merge finds its expiry in its entry.
+    fn needs_parts(&self, key: &[u8], encoded: &[u8]) -> bool {
+        encoded.len() > self.options.part_size && !RowKey::is_receipt(key)
+    }
+
     /// Adds a row that is already encoded, and known to be [value-only](Row::is_value_only).
     pub fn push_encoded(&mut self, key: &[u8], encoded: &[u8]) {
-        if encoded.len() > self.options.part_size
+        if self.needs_parts(key, encoded)
             && let Ok(row) = Row::decode(encoded)
         {
             return self.push_split(key, row);

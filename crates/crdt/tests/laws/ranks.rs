@@ -94,6 +94,21 @@ fn rising_ranks_of_proposals_keep_one_value_while_the_tidemark_stands_still() {
 }
 
 #[test]
+fn a_lower_rank_stays_while_a_delete_beneath_may_overrule_the_proposal_with_the_higher_one() {
+    let (mut row, mut upper) = (Row::default(), Row::default());
+    let delete = Write::new(1, 0, vec![Op { row: keys()[0].clone(), change: Change::Delete }]);
+    join(&mut row, 2, &[(1, Write { seq: 1, ..delete })]);
+    let mut overruled = write(1, 1, &[Some(Some(9))]);
+    overruled.commit_mode.is_proposal = true;
+    for (tide, log, write) in [(3, 2, write(2, 1, &[Some(Some(4))])), (4, 3, overruled)] {
+        upper.join(gather(tide, [(log, &write)]).next().unwrap().1, 2);
+    }
+    upper.drop_stable_metadata(1, false);
+    row.join(upper, 0);
+    assert_eq!(row.rank(&"f".into()), Some(4));
+}
+
+#[test]
 fn the_stored_form_of_a_rank_does_not_change() {
     let (mut row, mut bytes, write) = (Row::default(), Vec::new(), write(1, 1, &[Some(Some(-2))]));
     assert_eq!(postcard::to_stdvec(&write.ops[0].change).unwrap(), [7, 1, b'f', 1, b'0', 3]);
