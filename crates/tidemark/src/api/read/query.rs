@@ -150,20 +150,23 @@ async fn answer(
     options: &RequestOptions,
     vector: Vector,
 ) -> Result<Response, Problem> {
-    let in_session = |error| problem_in_session(replica, error, options);
+    let problem = |error| problem_in_session(replica, error, options);
     match (query.group, query.sum.is_some(), query.count) {
         (true, false, false) => Err(Problem::invalid("`group` needs `count` or `sum`")),
         (true, ..) => {
-            let found = replica.groups(query, options).await.map_err(in_session)?;
-            reply(replica, found, vector, groups).await
+            reply(replica, replica.groups(query, options).await.map_err(problem)?, vector, groups)
+                .await
         }
         (_, true, _) => {
-            let found = replica.sum(query, options).await.map_err(in_session)?;
-            reply(replica, found, vector, totals).await
+            reply(replica, replica.sum(query, options).await.map_err(problem)?, vector, totals)
+                .await
         }
-        (.., true) => reply(replica, replica.count(query, options).await?, vector, count).await,
+        (.., true) => {
+            reply(replica, replica.count(query, options).await.map_err(problem)?, vector, count)
+                .await
+        }
         _ => {
-            let page = replica.query_into(query, options).await?;
+            let page = replica.query_into(query, options).await.map_err(problem)?;
             let bookmark = replica.bookmark_of(query, &page);
             reply_with_page(page, bookmark, vector)
         }

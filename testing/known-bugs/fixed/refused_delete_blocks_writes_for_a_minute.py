@@ -1,25 +1,6 @@
-"""K6, X21, X22: a write with `if_exists` waits only for a checked delete of its row, which a dead
-replica delays by about 4 s. Here the delete has long been refused, and every write with `if_exists`
-to its rows still times out, at every replica, until an unrelated dead replica is retired
-(`retire-after`, 60 s).
-
-The delete names two rows, and is refused because the first is written meanwhile, as happens to
-`delete --prefix`. The intent of the second row is left open. A third replica is killed while it has
-a write of its own waiting, to another row.
-
-Cause: `wait_for_deletes` (crates/replica/src/write/intents.rs) waits until the *tidemark* has
-passed the intent, and the tidemark is the lowest `oldest_seen` of all logs. But `awaits_floors`
-names to the gatherer only the logs whose *floor* is below the intent. The dead replica had answered
-the intent, so its floor is high enough, while its waiting write kept its `oldest_seen` low. Nobody
-has it sealed. So `fixed/abandoned_intent_blocks_writes_beside_a_dead_replica.py` is only partly
-fixed.
-
-Variants:
-- VARIANT=kill (default): as above. It fails if no write is saved for 15 s.
-- VARIANT=idle: no fault at all. The third replica finishes its write and is then idle, and nobody
-asks it for a segment. The write with `if_exists` times out, and is saved only after that replica's
-next idle push, 10 s later. It fails on any timeout. Control: CONTROL=1 gives the third replica no
-waiting write. It is killed all the same, and the first write is saved."""
+"""A refused checked delete holds up no write with `if_exists`, although an unrelated replica has
+died with a write waiting (K6, X21). The intent lasted until the tidemark had passed it.
+VARIANT=idle kills nothing. CONTROL=1 gives that replica no waiting write."""
 
 import os
 import time
@@ -39,8 +20,7 @@ for it in (near, other, third):
 
 
 def attempt(number):
-    """The seconds until a write is saved and its failures, or None if the delete was not
-    refused."""
+    """The seconds until a write is saved and its failures, or None if the delete is saved."""
     busy, quiet = f"busy{number}", f"quiet{number}"
     premise(near.write(*(op("set", it, "old", value=1) for it in (busy, quiet)))[0] == 200, "rows")
     status, read = near.get(busy, "pull=strong&timeout_ms=20000", timeout=25)

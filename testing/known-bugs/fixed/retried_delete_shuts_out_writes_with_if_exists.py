@@ -1,24 +1,5 @@
-"""X9, X21, K6: "an unconditional write is never stopped", and one with `if_exists` either stops a
-checked delete or waits for it. While one client keeps trying a checked delete that never succeeds,
-no write with `if_exists` to one of its rows is ever saved, at any replica, however often it is
-sent. Each gets 504 `timeout` after 0 to 2 s, although its `timeout_ms` has not run out.
-
-The client wants to delete a shipment together with its tracker, if neither has changed. The tracker
-is written about twice a second. So each delete is refused, and the client reads again and retries,
-as docs/conditions.md tells it to. Nobody can then update the *shipment*, which is the very write
-that ought to stop the delete.
-
-Cause: rule W11c. The write waits for the intents from before its arrival (`wait_for_deletes`,
-crates/replica/src/write/intents.rs). Those end when the deleter's next segment raises the tidemark,
-and that segment also has the intents of its next try. `stamp` (write/stamp.rs) then refuses the
-write for that later intent (`may_lose_to_checked_delete`), and a new attempt begins the same round.
-A waiting write has no way to make the next delete wait for it.
-
-It takes plain use, with no fault. It fails if no write is saved in 30 s of attempts, each with a
-`timeout_ms` of 20 s.
-
-Control: CONTROL=1 sends the same writes without `if_exists`. The first is saved.
-"""
+"""A write with `if_exists` is saved while a checked delete of its row is tried again and again
+(X21). The segment that ended one intent brought the next. CONTROL=1 leaves `if_exists` out."""
 
 import os
 import threading
