@@ -1,8 +1,8 @@
 # A quorum's answers lacked saved writes and were not `stale`, after a seal in one bucket
 
-**Found by** a review of the design.
+**Found by** a review of the design. An independent test of the core reproduced it on real processes.
 
-**How it showed.** In the simulator, a gatherer has died with its seal in one bucket, and its successor's listings hang. The replica goes on saving in the other two buckets. No tide has those writes, and none reports a lag.
+**How it showed.** A gatherer has died with its seal in one bucket, and its successor's seals are slow. The replica goes on saving in the other two buckets. No tide has those writes, and none reports a lag.
 
 **Cause.** A log's reader took any seal to mean that nothing more is saved, and counted the log as read to its end from then on. After each failed attempt to seal, it also counted the log as read just then.
 

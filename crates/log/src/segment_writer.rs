@@ -122,7 +122,8 @@ impl SegmentWriter {
         }
         // The first segment in new places is also the carrier of the last one in the old.
         let (version, carrier) = (before.version(), store(before, key, bytes, Subset::ALL));
-        let both = join(own, unless_left(known, version, position, carrier));
+        let carried = Position { seq: position.seq - 1, ..position };
+        let both = join(own, unless_left(known, version, carried, carrier));
         both.map(|(new, old)| if new == PutOutcome::Ours { old } else { new }).boxed()
     }
 
@@ -162,11 +163,11 @@ impl SegmentWriter {
     }
 }
 
-/// The outcome of a `put` for the segment at `position` in the list `version`, unless the manifest that `known`
+/// The outcome of a `put` that stores or carries the segment at `position` in the list `version`, unless the manifest that `known`
 /// has shows the move from there to be over (rule Q23b).
 ///
 /// That list's marks are then swept, so the PUT would never end. Nor is it needed: the snapshot has every
-/// slot that a live log has there.
+/// slot that a live log has there. Of a retired log, only the tides can tell whether the segment has counted.
 async fn unless_left(
     known: Bucket,
     version: u32,
@@ -179,8 +180,9 @@ async fn unless_left(
                 && manifest.places.version > version
                 && manifest.places.at(version).is_none()
             {
-                let is_live = manifest.header.vector.logs.contains_key(&position.log);
-                return if is_live { PutOutcome::Ours } else { PutOutcome::Other };
+                let covered = manifest.header.vector.logs.get(&position.log);
+                let is_covered = covered.is_some_and(|&last| last >= position.seq);
+                return if is_covered { PutOutcome::Ours } else { PutOutcome::Other };
             }
             sleep(LIST_CHECK_INTERVAL).await;
         }

@@ -58,6 +58,8 @@ const CONFIRM_INTERVAL: Duration = Duration::from_millis(200);
 const SUCCESSOR_INTERVAL: Duration = Duration::from_millis(150);
 /// So many tides in a row that were neither timed nor waited for are a backlog.
 const MIN_BACKLOG: TideNo = 24;
+/// After a tide that only a slow third place has, so many more are asked for there too.
+const TIDES_BEYOND_PAIR: TideNo = 32;
 
 pub(super) struct QuorumTides {
     quorum: Quorum,
@@ -76,6 +78,8 @@ pub(super) struct QuorumTides {
     is_slow: AtomicBool,
     /// The last tide that was overdue, and has been downloaded with no request for its proof.
     last_overdue: AtomicU64,
+    /// The probes of the tides up to this one wait for the third place.
+    asks_all_up_to: AtomicU64,
     /// Whether the term has acknowledged none of its tides so far. It may have sent many ahead.
     is_new: AtomicBool,
     /// The tides that have been fetched since a probe was last on time, or found the end.
@@ -109,6 +113,7 @@ impl QuorumTides {
             witness_read,
             is_slow: false.into(),
             last_overdue: 0.into(),
+            asks_all_up_to: 0.into(),
             absences,
             out_of_slot: Mutex::default(),
         }
@@ -255,7 +260,8 @@ impl QuorumTides {
             self.look_for_successor(witness);
         }
         // Both of the pair may lack a tide that is stored, if one has forgotten it.
-        let is_overdue = self.last_fetched.lock().elapsed() > VERIFY_404_AFTER;
+        let is_overdue = self.last_fetched.lock().elapsed() > VERIFY_404_AFTER
+            || tide <= self.asks_all_up_to.load(Relaxed);
         let (expected, indexes) =
             (if counts { Expected::Rare } else { *self.expected.lock() }, pair.map(Place::index));
         let [to_near, to_witness, to_third] =
@@ -297,6 +303,14 @@ impl QuorumTides {
             }
         });
         let answers = answers?;
+        // A slow place never joins the pair, so each of its tides would be found only once that is overdue.
+        let is_beyond_pair = |(index, answer): (usize, &Answer)| {
+            let is_slow = self.quorum.places()[index].gives_no_lease();
+            answer.is_tide() && is_slow && !indexes.contains(&index)
+        };
+        if answers.count(Answer::is_tide) == 1 && answers.iter().any(is_beyond_pair) {
+            self.asks_all_up_to.fetch_max(tide + TIDES_BEYOND_PAIR, Relaxed);
+        }
         for place in pair.into_iter().filter(|it| !self.is_avoided(it)) {
             match answers.get(place.index()) {
                 Some(answer) if answer.is_tide() => self.detours[place.index()].record(true),

@@ -247,7 +247,7 @@ async fn a_slow_place_gets_the_whole_time_for_each_request_although_it_is_asked_
     let slow = |place: Place| async move {
         for _ in 0..2 {
             sleep(Duration::from_millis(2_400)).await;
-            place.bucket().list(tidemark_bucket::Prefix::Logs, 1).await?;
+            place.bucket().head(KEY).await?;
         }
         Ok(())
     };

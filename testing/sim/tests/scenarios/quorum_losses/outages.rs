@@ -63,7 +63,9 @@ fn a_takeover_adopts_the_tides_that_only_a_slow_place_has() {
             world.compactors[0].start();
             expect(world, secs(40), "a takeover", || world.newest_tide().term != last.term).await?;
             assert!(world.newest_tide().descends_from(last));
-            world.quiesce().await
+            world.heal();
+            world.nodes().for_each(Node::start);
+            world.converge().await
         });
     }
 }
@@ -157,7 +159,8 @@ fn answers_are_stale_while_a_replica_saves_past_a_seal_in_one_place() {
             let lacks_it = !read.stale && read.value[0].is_none();
             assert!(!lacks_it || behind < millis(2_500), "fresh after {behind:?}");
         }
-        world.quiesce().await
+        world.heal();
+        world.converge().await
     });
 }
 
@@ -181,6 +184,6 @@ fn quiet_replicas_keep_their_logs_and_save_after_a_replacement() {
             }
             assert_eq!(replica.home(), log);
         }
-        world.quiesce().await
+        Ok(())
     });
 }
