@@ -2,7 +2,7 @@
 //! (rule M8 in `docs/protocol.md`). A forced promotion stops at the first gap.
 //!
 //! An earlier gatherer's hints are gone with it, and a new mirror has none. So a term also asks the mirror
-//! for each tide between the snapshot and the first that it sends there, newest first.
+//! for each tide between its own snapshot and the first that it sends there, newest first.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tidemark_bucket::format::{Entry, Tide, TideHeader, TideId};
 use tidemark_bucket::{Error, Result};
 use tidemark_crdt::TideNo;
-use tidemark_places::{Mirror, Places};
+use tidemark_places::{Mirror, Places, Root};
 
 /// The oldest are forgotten beyond this. The mirror's next snapshot replaces them.
 const MAX_MISSED_TIDES: usize = 4096;
@@ -33,15 +33,14 @@ pub(super) struct Missed {
 pub(super) struct Sending(Arc<Missed>, Option<TideId>);
 
 impl Missed {
-    /// For a mirror that is sent the tides from `first` on, while the snapshot has those up to `folded`.
-    /// The term `follows` that tide.
-    pub fn before(first: TideId, follows: Option<&TideHeader>, folded: TideNo) -> Self {
+    /// For a mirror that is sent the tides from `first` on, by a term that `follows` that tide.
+    pub fn before(first: TideId, follows: Option<&TideHeader>) -> Self {
         let id = |tide| {
             let last = follows?;
             let term = if tide > last.tide { first.term } else { last.term_of(tide)? };
             Some(TideId { term, tide })
         };
-        let oldest = (folded + 1).max(first.tide.saturating_sub(MAX_MISSED_TIDES as TideNo));
+        let oldest = first.tide.saturating_sub(MAX_MISSED_TIDES as TideNo);
         let inherited = Mutex::new((oldest..first.tide).filter_map(id).collect());
         Self { own: Mutex::default(), inherited }
     }
@@ -61,6 +60,16 @@ impl Missed {
         let copies = stream::iter(Vec::from_iter(copies)).buffered(MAX_CONCURRENT_COPIES);
         copies.try_collect::<()>().await?;
 
+        if self.inherited.lock().is_empty() {
+            return Ok(());
+        }
+        // The mirror may have missed the home's last snapshots. One that has none needs the newest.
+        let own_snapshot = match mirror.read_root().await? {
+            Root::Mirror(root) => root.value.snapshot.as_ref().map(|it| it.header.tide),
+            _ => None,
+        };
+        let covered = own_snapshot.or(last_folded(&places));
+        self.inherited.lock().retain(|slot| Some(slot.tide) > covered);
         let inherited = self.inherited.lock().clone();
         let (older, batch) =
             inherited.split_at(inherited.len().saturating_sub(MAX_INHERITED_BATCH));
@@ -83,8 +92,7 @@ impl Missed {
         if places.mirrors().iter().all(|it| it.info() != mirror.info()) {
             return Err(Error::Misconfigured(format!("{} is no longer a mirror", mirror.info())));
         }
-        let folded = places.home().known_manifest().map(|(manifest, _)| manifest.header.tide);
-        if found.is_none() && folded.is_some_and(|folded| slot.tide > folded) {
+        if found.is_none() && last_folded(places).is_some_and(|folded| slot.tide > folded) {
             // The tide is still on its way to the home.
             self.own.lock().insert(slot.tide, slot);
             return Ok(());
@@ -96,6 +104,10 @@ impl Missed {
         self.own.lock().remove(&slot.tide);
         Ok(())
     }
+}
+
+fn last_folded(places: &Places) -> Option<TideNo> {
+    places.home().known_manifest().map(|(manifest, _)| manifest.header.tide)
 }
 
 impl Sending {
