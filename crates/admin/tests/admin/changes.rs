@@ -172,6 +172,9 @@ async fn each_write_that_loses_within_its_tide_shows_on_request() {
         change: Change::set("r".into(), Json::of(&rank).unwrap(), Some(rank)),
     };
     let mut db = with_two_logs().await;
+    db.push(1, vec![Op { row: row("other"), change: set(0) }]).await;
+    db.tide().await;
+    db.tide().await;
     db.compact().await;
     let after = db.header.tide;
     db.push(1, [2, 3, 1].map(ranked).into()).await;
