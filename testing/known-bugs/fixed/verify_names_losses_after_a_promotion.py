@@ -1,10 +1,4 @@
-"""After a promotion that has lost nothing, `verify` and `repair` name segments as missing (O3).
-
-`finish` in admin/src/places/promote/moving.rs copies only the segments that no tide has.
-`History::check` in admin/src/verify/history.rs expects every segment after the snapshot. So each
-that was gathered since the last snapshot is named: "is missing (the database no longer depends on
-it)". The exit status is 0, and it ends with the next snapshot. But this is the check that an
-operator runs after moving the home.
+"""After a promotion that has lost nothing, `verify` names no segment as missing (O3).
 
 CONTROL=1 leaves the promotion out."""
 
