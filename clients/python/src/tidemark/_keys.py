@@ -45,35 +45,44 @@ class _Home:
         return f"@{log}" if log is not None and self.confirmations >= self.needed else ""
 
 
+@dataclass(frozen=True)
+class _Reading:
+    """What an answer has told of the time. It is one value, so that no thread sees half of it."""
+
+    offset: float
+    """A replica's `clock` minus the monotonic one."""
+    wall_offset: float
+    """This machine's wall clock minus the monotonic one, at that moment."""
+
+    def slept(self) -> float:
+        """How long the machine seems to have slept. The monotonic clock stands still meanwhile."""
+        gain = time.time() - time.monotonic() - self.wall_offset
+        return gain if gain > MAX_DRIFT else 0.0
+
+
 class Keys:
     """Makes the keys of all the sessions of one client."""
 
     def __init__(self, replicas: int) -> None:
         self._homes = [_Home() for _ in range(replicas)]
-        # A replica's `clock` minus the monotonic one.
-        self._offset: float | None = None
-        # This machine's wall clock minus the monotonic one, at that moment.
-        self._wall_offset = 0.0
-
-    def _slept(self) -> float:
-        """How long the machine seems to have slept. The monotonic clock stands still meanwhile."""
-        gain = time.time() - time.monotonic() - self._wall_offset
-        return gain if gain > MAX_DRIFT else 0.0
+        self._reading: _Reading | None = None
 
     @property
     def has_clock(self) -> bool:
         """Whether a replica has told the time since this machine last slept."""
-        return self._offset is not None and not self._slept()
+        return self._reading is not None and not self._reading.slept()
 
     @property
     def has_lost_clock(self) -> bool:
         """Whether the time was known, until this machine slept or its wall clock was set."""
-        return self._offset is not None and not self.has_clock
+        return self._reading is not None and not self.has_clock
 
     def now(self) -> float:
         """The replicas' time, or else this machine's."""
-        offset = self._offset
-        return time.time() if offset is None else time.monotonic() + offset + self._slept()
+        reading = self._reading
+        return (
+            time.time() if reading is None else time.monotonic() + reading.offset + reading.slept()
+        )
 
     def make(self, began: float, replica: int | None) -> str:
         """A new key for a call that `began` then. Its home is at `replica`, if there is one."""
@@ -89,9 +98,9 @@ class Keys:
         if "clock" in answer and "home" in answer:
             # The answer may have waited to be read, so keep an offset that it does not contradict.
             lowest, highest = (float(answer["clock"]) - at for at in (time.monotonic(), sent))
-            known = lowest if self._offset is None else self._offset
-            self._offset = min(max(known, lowest), highest)
-            self._wall_offset = time.time() - time.monotonic()
+            known = lowest if self._reading is None else self._reading.offset
+            offset = min(max(known, lowest), highest)
+            self._reading = _Reading(offset, time.time() - time.monotonic())
             self._homes[replica].observe(int(answer["home"]))
         elif "clock" in answer:
             # The replica is starting or stopping.
