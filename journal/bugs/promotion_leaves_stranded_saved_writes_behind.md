@@ -6,6 +6,6 @@
 
 **Fix.** `copy_stranded` gives every bucket that takes over the objects behind the ends of retired logs. Both kinds of move call it. To refuse the move instead would block the replacement of a bucket after an outage, when such segments are usual. In a quorum only the new buckets get them, so no paused writer can find its segment in a majority of its own list.
 
-**Test.** `fixed/promotion_leaves_stranded_saved_writes_behind.py`.
+**Test.** `fixed/promotion_leaves_stranded_saved_writes_behind.py`, and `fixed/moves_of_a_quorum_leave_stranded_writes_behind.py`.
 
 **Cost.** One listing of the logs in each old bucket.
