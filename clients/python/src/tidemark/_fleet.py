@@ -55,8 +55,10 @@ DEFAULT_RETRY_FOR = 15.0
 GRACE = 1.0
 CONNECT_TIMEOUT = 2.0
 READY_CHECK_TIMEOUT = 1.0
-# For a nearer replica to say that it is ready again. A new connection takes three round trips.
-PROBE_TIMEOUT = 2.0
+# A call waits this long for a nearer replica that it avoids to say that it is ready again.
+PROBE_TIMEOUT = 0.25
+# A distant replica needs longer, since a new connection takes three round trips.
+BACKGROUND_PROBE_TIMEOUT = 2.0
 # How often a silent replica is asked again, while answers are stale.
 RECOVERY_POLL = 0.25
 # A replica that returns can give fresh answers before it takes writes.
@@ -209,7 +211,7 @@ class Fleet:
                 "the call waited for others in flight until its time was up, and was never sent"
             )
             raise Failure("overloaded", detail).as_error(attempts, "the client")
-        yield from self._probe_nearer_replica()
+        yield from self._probe_nearer_replica(deadline)
         order = self._health.order()
         if first is not None:
             order = [(first + step) % count for step in range(count)]
@@ -300,7 +302,7 @@ class Fleet:
                 raise error from (reply if isinstance(reply, Exception) else None)
             if made == len(order):
                 rounds, made = rounds + 1, 0
-                yield from self._probe_nearer_replica()
+                yield from self._probe_nearer_replica(deadline)
                 resting = [at for at, end in rest_ends.items() if time.monotonic() < end]
                 order = self._health.order_without(resting)
 
@@ -348,14 +350,19 @@ class Fleet:
         self._health.set(index, condition)
         self._keys.forget_home(index)
 
-    def _probe_nearer_replica(self) -> Plan[None]:
-        """Asks in the background whether an avoided replica is ready again."""
+    def _probe_nearer_replica(self, deadline: float) -> Plan[None]:
+        """Asks whether an avoided replica is ready again."""
         index = self._health.take_probe() if len(self.origins) > 1 else None
-        if index is not None:
-            yield Background(self._probe(index))
+        if index is None:
+            return
+        reply = yield from self._ask_ready(index, PROBE_TIMEOUT, deadline)
+        if not isinstance(reply, Response):
+            yield Background(self._probe_patiently(index))
+        elif reply.is_success:
+            self._health.set(index, Condition.WORKING)
 
-    def _probe(self, index: int) -> Plan[None]:
-        if (yield from self._is_ready(index, PROBE_TIMEOUT, math.inf)):
+    def _probe_patiently(self, index: int) -> Plan[None]:
+        if (yield from self._is_ready(index, BACKGROUND_PROBE_TIMEOUT, math.inf)):
             self._health.set(index, Condition.WORKING)
 
     def _await_recovery(self, index: int, until: float) -> Plan[None]:
