@@ -30,7 +30,9 @@ def check(switch: str, faults: Faults) -> Outcome:
     is_slow = faults.kind == "slow"
 
     def is_overdue(wait: Wait) -> bool:
-        since = {"whole_operation": wait.began, "from_the_first_request": 0}.get(switch, wait.sent)
+        since = {"whole_operation": wait.began, "from_the_first_request": 0}.get(
+            switch, wait.sent or 0
+        )
         is_known = faults.kind == "long-dead" and switch != "counted_for_each_decision"
         return is_known or (wait.sent is not None and wait.now - since >= DOWN_AFTER)
 

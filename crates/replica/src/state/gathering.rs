@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tidemark_bucket::Nonce;
 use tidemark_bucket::format::{Announcements, SendTiming, TideHeader};
-use tidemark_bucket::timing::{HEARTBEAT_TIDE_INTERVAL, MAX_FRESH_AGE};
+use tidemark_bucket::timing::{HEARTBEAT_TIDE_INTERVAL, MAX_FRESH_AGE, MAX_TIDES_IN_FLIGHT};
 use tidemark_crdt::TideNo;
 use tidemark_log::SendClock;
 use tokio::time::Instant;
@@ -89,11 +89,20 @@ impl Gathering {
             Some(before) if before.term == header.term => {
                 let since = sent - before.sent;
                 let proof = self.unacknowledged.take_if(|it| it.tide <= header.acknowledged);
-                let proved = proof.map(|it| later(it.at, time_to_credit(sent - it.sent, timing)));
-                match (before.date, proved) {
-                    (Date::Known(at), _) => Date::Known(later(at, since).max(proved.unwrap_or(at))),
-                    (_, Some(proved)) => Date::Known(proved),
-                    (Date::Assumed(at), None) => Date::Assumed(later(at, since)),
+                let carried = |at| later(at, since);
+                match (before.date, proof) {
+                    // The date so far may rest on the arrivals of a backlog, whose uploads were slow too.
+                    (_, Some(proof)) if proof.was_slow(header, sent, timing) => {
+                        Date::Known(proof.at)
+                    }
+                    (date, Some(proof)) => {
+                        let proved =
+                            later(proof.at, (sent - proof.sent).min(HEARTBEAT_TIDE_INTERVAL));
+                        let known = if let Date::Known(at) = date { carried(at) } else { proved };
+                        Date::Known(known.max(proved))
+                    }
+                    (Date::Known(at), None) => Date::Known(carried(at)),
+                    (Date::Assumed(at), None) => Date::Assumed(carried(at)),
                     (Date::Unknown, None) => Date::Unknown,
                 }
             }
@@ -150,12 +159,16 @@ impl Gathering {
     }
 }
 
-/// How long after a tide's arrival the one that acknowledges it counts as sent. That one has this
-/// `timing`, and was sent `wait` after the first. A long wait was spent on a slow upload.
-fn time_to_credit(wait: Duration, timing: SendTiming) -> Duration {
-    let announced = Duration::from_millis(timing.gap_ms.into());
-    let gap = if timing.steady { announced } else { HEARTBEAT_TIDE_INTERVAL };
-    if wait <= gap + USUAL_UPLOAD_TIME { wait.min(HEARTBEAT_TIDE_INTERVAL) } else { Duration::ZERO }
+impl Arrival {
+    /// Whether this tide's upload was slow. The one that acknowledges it has `header` and `timing`, and
+    /// was `sent` then.
+    fn was_slow(&self, header: &TideHeader, sent: Duration, timing: SendTiming) -> bool {
+        let announced = Duration::from_millis(timing.gap_ms.into());
+        let gap = if timing.steady { announced } else { HEARTBEAT_TIDE_INTERVAL };
+        // More tides than that were not in flight, but skipped by a resync.
+        let follows_closely = header.tide - self.tide <= MAX_TIDES_IN_FLIGHT as TideNo;
+        follows_closely && sent - self.sent > gap + USUAL_UPLOAD_TIME
+    }
 }
 
 /// Whether the gatherer has yet to read every log since it took over.
@@ -204,6 +217,24 @@ mod tests {
             let now = start + Duration::from_secs(second + 4);
             gathering.on_tide(&header, &sent(1000 * second), Duration::ZERO, now);
             assert!(gathering.age(now) >= Duration::from_secs(3), "in second {second}");
+        }
+    }
+
+    #[test]
+    fn a_replica_that_starts_during_slow_uploads_learns_their_time() {
+        let start = Instant::now();
+        let mut gathering = Gathering::new(start);
+        // A tide is sent each second, and takes four. The first ten are a backlog.
+        for second in 0..20_u64 {
+            let (tide, first) = (second + 10, TideHeader::first(Nonce(1)));
+            let mut header = TideHeader { tide, acknowledged: tide - 4, ..first };
+            header.clocks.store.time_s = second;
+            let now = start + Duration::from_secs(second.saturating_sub(9));
+            gathering.on_tide(&header, &sent(1000 * second), Duration::ZERO, now);
+            assert!(
+                second < 16 || gathering.age(now) >= Duration::from_secs(3),
+                "in second {second}"
+            );
         }
     }
 
