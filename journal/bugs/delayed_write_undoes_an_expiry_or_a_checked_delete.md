@@ -10,4 +10,6 @@
 
 **Cost.** A late write to a row that has just expired gets `row_deleted`, where it started a new row. The list fills sooner.
 
+**Left.** While the compactor is of an earlier release, the list in its manifests lacks those deletes, and a replica that has just started misses them.
+
 **Found by** a review of the known limits.

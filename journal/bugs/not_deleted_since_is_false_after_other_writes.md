@@ -11,5 +11,6 @@
 **Cost.** One GET for each missing tide, shared among all writes at a replica.
 
 **Left.** `unchanged_since` of a tide from before `keep` is still false. Programs, and `revert`, read again after that answer, and the libraries would retry `unavailable` until their time is up.
+The cache has room for about a million changes. With more since the read, an attempt of `unchanged_since` leaves nothing useful for the next, so it needs a `timeout_ms` that covers the whole search.
 
 **Found by** an independent test.

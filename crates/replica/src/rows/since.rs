@@ -5,8 +5,9 @@
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
+use std::pin::pin;
 
-use futures::FutureExt;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tidemark_bucket::format::{Slot, Tide};
 use tidemark_bucket::sst::KeyHash;
@@ -21,6 +22,9 @@ use crate::Error;
 use crate::drain::drain;
 use crate::shared::Shared;
 use crate::state::State;
+
+/// A far replica's write is in about the tenth tide after the last that it had applied.
+const TIDES_AT_ONCE: usize = 16;
 
 /// Why the condition `index` cannot be judged yet.
 #[derive(Clone, Copy)]
@@ -190,14 +194,16 @@ async fn pass_shown_writes(
     row: &RowKey,
     read: &Past,
 ) -> tidemark_bucket::Result<Option<Progress>> {
-    let Some(mut last) = read_old_tide(shared, read.seen).await? else { return Ok(None) };
+    let newest = shared.lock().header().tide;
+    let tides = stream::iter(read.seen..=newest).map(|number| read_old_tide(shared, number));
+    let mut tides = pin!(tides.buffered(TIDES_AT_ONCE));
+    let Some(mut last) = tides.try_next().await?.flatten() else { return Ok(None) };
     // A replica shows only its own log early.
     let Some(&shown) = read.plus().iter().find(|&&it| !last.header.vector.includes(it)) else {
         return Ok(Some(Progress::HoldsPastRead(read.seen)));
     };
-    let newest = shared.lock().header().tide;
     while last.header.tide < newest && !last.header.vector.includes(shown) {
-        let Some(tide) = read_old_tide(shared, last.header.tide + 1).await? else {
+        let Some(tide) = tides.try_next().await?.flatten() else {
             return Ok(None);
         };
         if let Some(delta) = delta_of(&tide, row)? {
