@@ -24,6 +24,7 @@ mod compaction;
 mod cursor;
 mod decimal;
 mod decode;
+mod deep;
 mod definition;
 mod direction;
 mod entries;
@@ -46,6 +47,7 @@ mod tree;
 mod upkeep;
 
 pub use self::changes::Changes;
+pub use self::decode::plain_spelling;
 pub use self::definition::IndexDefinition;
 pub use self::entries::Entries;
 pub use self::entry_log::{EntryLog, EntryLogs};

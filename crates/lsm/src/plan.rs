@@ -11,6 +11,8 @@ use crate::large_rows::LargeRows;
 
 /// Each input of a merge has its own readahead, so this bounds a merge's memory.
 const MAX_INPUTS: usize = 16;
+/// In stored bytes. A file can hold 4 GiB, and [`MAX_INPUTS`] files of the usual size have half of this.
+const MAX_MERGED_REGISTER_SIZE: u64 = 1 << 30;
 /// While writes keep coming, full compaction gets only this fraction of its rate.
 const BUSY_SHARE: f64 = 1.0 / 32.0;
 
@@ -52,8 +54,9 @@ impl Policy {
                 weight >= self.upper_ratio * size(run) || deleted > self.bottom_ratio * size(run)
             }
         };
-        let oldest = (0..runs.len().saturating_sub(1)).find(is_due)?;
-        Some(oldest..runs.len().min(oldest + MAX_INPUTS))
+        let due = (0..runs.len().saturating_sub(1)).filter(is_due);
+        let mut merges = due.map(|oldest| oldest..runs.len().min(oldest + MAX_INPUTS));
+        merges.find(|inputs| can_merge(&runs[inputs.clone()]))
     }
 
     /// Whether enough time has passed for the budget to cover a full compaction.
@@ -88,6 +91,16 @@ impl Policy {
     }
 }
 
+/// Whether every register would fit in a file if `inputs` were merged.
+///
+/// No part can split a register, and with falling ranks it needs all its values until the tidemark has
+/// passed them. A file with that much is merged only then, which leaves one value.
+fn can_merge(inputs: &[&Run]) -> bool {
+    let largest_parts = |run: &Run| run.files.iter().map(|it| u64::from(it.meta.parts_size)).max();
+    let unstable = inputs.iter().filter(|run| !would_be_stable(run, inputs));
+    unstable.filter_map(|run| largest_parts(run)).sum::<u64>() <= MAX_MERGED_REGISTER_SIZE
+}
+
 /// The bytes of `bottom` that tombstones would free, if it were merged with `newer`.
 fn reclaimable_size(bottom: &Run, newer: &[&Run]) -> f64 {
     let above: f64 = newer.iter().map(|run| tombstones(run)).sum();
@@ -112,4 +125,36 @@ fn rows(run: &Run) -> f64 {
 
 fn tombstones(run: &Run) -> f64 {
     run.files.iter().map(|file| f64::from(file.meta.tombstones)).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_bucket::sst::{KeyRange, SstMeta};
+    use tidemark_bucket::{FileName, Nonce};
+    use tidemark_crdt::Span;
+
+    use super::*;
+
+    /// Runs of one tide each, with one register of 600 MiB, and then an empty run with `tidemark`.
+    fn plan_with(count: u64, tidemark: u64) -> Option<Range<usize>> {
+        let meta = SstMeta { rows: 1, parts_size: 600 << 20, ..SstMeta::default() };
+        let run = |after| Run {
+            span: Span { after, upto: after + 1 },
+            tidemark: if after == count { tidemark } else { 0 },
+            keys: KeyRange::ALL,
+            files: Vec::from_iter((after < count).then(|| File {
+                name: FileName { epoch: 1, id: Nonce(after) },
+                meta: meta.clone(),
+            })),
+        };
+        let runs = Vec::from_iter((0..=count).map(run));
+        Policy::DEFAULT.plan(&Vec::from_iter(&runs), 32 << 20, Ages::default())
+    }
+
+    #[test]
+    fn registers_that_could_outgrow_a_file_are_merged_once_the_tidemark_has_passed_them() {
+        assert_eq!(plan_with(8, 0), None);
+        assert_eq!(plan_with(8, 8), Some(0..9));
+        assert_eq!(plan_with(20, 20), Some(5..21));
+    }
 }

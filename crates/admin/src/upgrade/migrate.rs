@@ -10,7 +10,7 @@
 
 use std::sync::Arc;
 
-use tidemark_bucket::format::{Features, Manifest};
+use tidemark_bucket::format::{Features, Manifest, RecentDeletes};
 use tidemark_bucket::{Bucket, Error as BucketError, ObjectKey, Prefix};
 use tidemark_places::Places;
 
@@ -25,7 +25,7 @@ use crate::{Error, Result};
 const MAX_CHASES: usize = 2;
 /// Stands for the compactor in a manifest that neither old nor new processes accept. No `--name`
 /// can have a NUL.
-const UPGRADER: &str = "\0upgrade";
+pub(crate) const UPGRADER: &str = "\0upgrade";
 
 /// The database's format, if that is an earlier one. From now on `places` are read even so.
 pub async fn earlier_format(places: &Places) -> Result<Option<u8>> {
@@ -128,6 +128,10 @@ async fn switch_format(store: &Store) -> Result<Arc<Manifest>> {
     // With the manifest vacant, a new compactor claims the next epoch without waiting.
     let switch = |new: &mut Manifest| {
         (new.features, new.compactor) = (new.features.union(Features::usual()), String::new());
+        // Format 4 listed no deletes, so the empty list must not pass for a complete one.
+        if new.opened {
+            new.recent_deletes = RecentDeletes::unknown_up_to(&new.header);
+        }
     };
     swap_old_manifest(store, switch).await
 }

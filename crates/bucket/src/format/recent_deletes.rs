@@ -15,8 +15,15 @@ use crate::sst::{Block, KeyHash, Source};
 
 /// A time is taken for wrong if it is this far after both the store's and the gatherer's.
 const MAX_AHEAD_MS: u64 = 60_000;
+/// A gatherer that reports no backlog has read each saved segment within this time.
+const MAX_READ_LAG_MS: u64 = 1000;
 
-/// The deletes in the tides up to some tide, without the checked ones.
+/// The earlier of a tide's two dates, so that one clock which is ahead has no write refused.
+fn date_ms(header: &TideHeader) -> Timestamp {
+    header.clocks.store.time_s.min(header.clocks.gatherer.time_s).saturating_mul(1000)
+}
+
+/// The deletes in the tides up to some tide.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RecentDeletes {
     /// In the order of their tides.
@@ -42,7 +49,7 @@ impl RecentDeletes {
     /// The deletes of consecutive `tides`. Only as many tides are decoded as a manifest has room for.
     pub fn of_tides(tides: &[Tide]) -> Self {
         let mut later = Self::default();
-        for tide in tides.iter().rev() {
+        for (at, tide) in tides.iter().enumerate().rev() {
             let Some(rows) = tide.rows.as_ref().filter(|it| it.sst().meta.tombstones > 0) else {
                 continue;
             };
@@ -57,6 +64,7 @@ impl RecentDeletes {
                     Err(_) => all.add_unread(tide),
                 }
             }
+            all.date_by_tide(&tide.header, tides[..at].last().map_or(0, Self::complete_ms));
             all.append(&later, 0);
             all.keep_newest(Self::MAX_IN_MANIFEST);
             later = all;
@@ -81,8 +89,26 @@ impl RecentDeletes {
                 position,
                 timestamp,
             };
-            self.listed.extend(tombstone.deletes().iter().filter(|it| !it.is_checked()).map(list));
+            self.listed.extend(tombstone.deletes().iter().map(list));
         }
+    }
+
+    /// Dates the deletes of the last tide, which has `header`, by when they were saved: a timestamp says only
+    /// when a delete arrived. The tides before had every write that was saved by `complete_ms`.
+    pub fn date_by_tide(&mut self, header: &TideHeader, complete_ms: Timestamp) {
+        for delete in self.listed.iter_mut().rev().take_while(|it| it.tide == header.tide) {
+            let is_proposal = delete.position.seq == 0;
+            let saved_ms = if is_proposal { date_ms(header) } else { complete_ms };
+            delete.timestamp = delete.timestamp.max(saved_ms);
+        }
+    }
+
+    /// A time by which every saved write is in `tide` or an earlier one, or 0 if that is unknown.
+    pub fn complete_ms(Tide { header, announcements, .. }: &Tide) -> Timestamp {
+        let has_read_all = header.lineage.last().is_none_or(|end| header.drained > end.tide)
+            && header.damaged_logs.is_empty();
+        let lag_ms = MAX_READ_LAG_MS + u64::from(announcements.unread_ms);
+        if has_read_all { date_ms(header).saturating_sub(lag_ms) } else { 0 }
     }
 
     /// Notes that `tide` may have deleted any row.
@@ -139,10 +165,20 @@ impl RecentDeletes {
             .map(|it| (it.row, it.tide, it.position))
     }
 
-    /// Whether [`Self::since`] misses no delete.
-    pub fn is_complete_since(&self, since_ms: Timestamp, known: &Past) -> bool {
+    /// The last tide of which [`Self::since`] may miss a delete, if there is one.
+    pub fn incomplete_up_to(&self, since_ms: Timestamp, known: &Past) -> Option<TideNo> {
         let (tide, timestamp) = self.forgotten;
-        tide <= known.seen || timestamp < since_ms
+        (tide > known.seen && timestamp >= since_ms).then_some(tide)
+    }
+
+    /// The last tide with a delete that is not listed, or 0.
+    pub fn last_forgotten_tide(&self) -> TideNo {
+        self.forgotten.0
+    }
+
+    /// The memory of the listed deletes, in bytes.
+    pub fn memory(&self) -> usize {
+        self.listed.capacity() * Self::MEMORY_OF_ONE
     }
 
     fn count_up_to(&self, tide: TideNo) -> usize {
@@ -189,7 +225,8 @@ mod tests {
     /// How many deletes from the second `since_s` on are listed, if that is all of them.
     fn count(deletes: &RecentDeletes, since_s: u64) -> Option<usize> {
         let (since_ms, known) = (since_s * 1000, Past::of_tides(0));
-        deletes.is_complete_since(since_ms, &known).then(|| deletes.since(since_ms, &known).count())
+        let is_complete = deletes.incomplete_up_to(since_ms, &known).is_none();
+        is_complete.then(|| deletes.since(since_ms, &known).count())
     }
 
     #[test]
@@ -198,7 +235,11 @@ mod tests {
         let deletes = RecentDeletes::of_tides(&tides.map(|(tide, rows)| deleting(tide, rows)));
         let counts = [10, 12, 13, 14, 15].map(|since_s| count(&deletes, since_s));
         assert_eq!(counts, [None, None, Some(201), Some(1), Some(0)]);
-        assert!(deletes.is_complete_since(0, &Past::of_tides(12)), "a token covers the others");
+        assert_eq!(
+            deletes.incomplete_up_to(0, &Past::of_tides(12)),
+            None,
+            "a token covers the rest"
+        );
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 use tidemark_crdt::{ElementKey, Row, RowKey};
 
-use super::block::{BlockWriter, PlainWriter, shared_length};
+use super::block::{BlockWriter, MAX_KEY_SIZE, PlainWriter, shared_length};
 use super::part::{self, Continuation, Directory, Part, RowSize, Splitter};
 use super::{Filter, Joined, KeyHash, SstMeta, possible_deadlines_ms, section_salt};
 use crate::format::frame;
@@ -114,7 +114,7 @@ impl SstWriter {
         let mut encoded = std::mem::take(&mut self.encoded);
         encoded.clear();
         row.encode(&mut encoded);
-        if encoded.len() > self.options.part_size {
+        if self.needs_parts(key, &encoded) {
             self.push_split(key, row.clone());
         } else {
             self.meta.tombstones += u32::from(row.has_tombstone());
@@ -127,9 +127,14 @@ impl SstWriter {
         self.encoded = encoded;
     }
 
+    /// A receipt is never split, since a merge finds its expiry in its entry.
+    fn needs_parts(&self, key: &[u8], encoded: &[u8]) -> bool {
+        encoded.len() > self.options.part_size && !RowKey::is_receipt(key)
+    }
+
     /// Adds a row that is already encoded, and known to be [value-only](Row::is_value_only).
     pub fn push_encoded(&mut self, key: &[u8], encoded: &[u8]) {
-        if encoded.len() > self.options.part_size
+        if self.needs_parts(key, encoded)
             && let Ok(row) = Row::decode(encoded)
         {
             return self.push_split(key, row);
@@ -250,6 +255,9 @@ impl SstWriter {
     /// Adds `row` in parts, whatever its size.
     pub fn push_split(&mut self, key: &[u8], row: Row) {
         let mut splitter = Splitter::new(row.tombstone(), self.options.part_size);
+        if let ObjectKey::Tide(..) = self.object {
+            splitter.measure = RowSize::in_tide;
+        }
         for element in row.into_elements() {
             if let Some(part) = splitter.push(element) {
                 self.append_part(key, part);
@@ -305,6 +313,7 @@ impl SstWriter {
         }
         let last = &self.meta.last[..];
         assert!(key > last, "keys must be strictly ascending");
+        assert!(key.len() <= MAX_KEY_SIZE, "no reader would take this key");
         assert!(self.meta.continuation.is_none(), "a continuation has one row");
         if self.meta.rows == 0 {
             self.meta.first = key.to_vec();
@@ -339,7 +348,7 @@ impl SstWriter {
 }
 
 fn offset_of_end(bytes: &[u8]) -> u32 {
-    u32::try_from(bytes.len()).expect("an SST is far smaller than 4 GiB")
+    frame::stored_length(bytes.len())
 }
 
 /// Checksums whatever `write` appends, and returns the size of the section.
@@ -349,5 +358,5 @@ fn append_section(out: &mut Vec<u8>, salt: u32, write: impl FnOnce(&mut Vec<u8>)
     if out.len() > start {
         frame::append_checksum(out, start, section_salt(salt, start as u64));
     }
-    (out.len() - start) as u32
+    frame::stored_length(out.len() - start)
 }

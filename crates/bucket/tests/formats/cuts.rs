@@ -112,6 +112,36 @@ fn a_cut_makes_the_same_bytes_of_a_tide_that_refuses_a_write() {
 }
 
 #[test]
+fn a_cut_makes_the_same_list_of_lost_operations() {
+    let (before, row) = (fleet(4), RowKey::new("t", "3").unwrap());
+    let op = Op { row, change: Change::Incr { field: "n".into(), by: 1 } };
+    let sample = || {
+        let (mut header, mut intake) = next_tide(&before, [3].into_iter());
+        let writes = vec![Arc::new(Write::new(before.tide, NOW_MS, vec![op.clone()]))];
+        header.vector.logs.insert(4, 29);
+        intake
+            .push(Position { log: 4, seq: 29 }, Segment { writes, ..Segment::empty(before.id()) });
+        (header, intake)
+    };
+    let ((header, intake), mut said) = (sample(), Announcements::from(SendTiming::default()));
+    let (key, cut) = (header.id().key(), Cut::new(&before, &header, &said, &intake));
+    let writes = intake.finish(&before, &header, &mut said);
+    let first = TideEncoder::new(header.into(), writes).encode(said);
+    assert_eq!(cut.rebuild(&before, sample().1, Cuts::default()).unwrap().unwrap().1, first);
+    let lost = Tide::decode(key, first).unwrap().announcements.lost.unwrap().unpack(key).unwrap();
+    assert_eq!(Vec::from_iter(lost.into_iter().map(|it| it.op)), [op]);
+}
+
+#[test]
+fn the_writes_have_the_order_of_the_cuts_slots_although_their_logs_were_interleaved() {
+    let before = fleet(4);
+    let (header, mut intake) = next_tide(&before, [3, 1, 4, 3, 1, 2].into_iter());
+    let cut = Cut::new(&before, &header, &SendTiming::default().into(), &intake);
+    let taken = Vec::from_iter(intake.writes().iter().map(|(dot, _)| dot.position));
+    assert_eq!(taken, Vec::from_iter(cut.slots(&before)));
+}
+
+#[test]
 fn any_damage_to_a_batch_is_an_error() {
     let is_corrupt =
         |key, bytes: &[u8]| matches!(Cuts::decode(key, bytes), Err(Error::Corrupt { .. }));

@@ -5,10 +5,12 @@
 
 use std::time::Duration;
 
+use tidemark_bucket::format::TideHeader;
 use tidemark_crdt::{Change, Dot, RowKey, Write};
 use tidemark_replica::Pull;
 
 use super::expiry::purged_row;
+use super::rows::Event;
 use super::writes::{Counted, Sent, Told};
 use super::{Oracle, Violation, WriteId, WriteSet, ensure};
 
@@ -54,6 +56,7 @@ impl Oracle {
         if !sent.conditions.is_empty() {
             return Ok(());
         }
+        self.check_delayed(id, write, past)?;
         // The reaper's deletes have no client, so nobody knows when they were sent.
         let is_later = |other: WriteId, by| {
             let other = &self.sent[other];
@@ -73,9 +76,37 @@ impl Oracle {
         Ok(())
     }
 
+    /// With right clocks, write `id` has seen no delete of one of its rows that was sent after it, and two
+    /// seconds after the time in its key. No token covers such a delete.
+    fn check_delayed(&self, id: WriteId, write: &Write, past: &WriteSet) -> Result<(), Violation> {
+        let sent = &self.sent[id];
+        let born = sent.attempts.as_ref().and_then(|it| it.key.born());
+        let Some(born) = born.filter(|_| self.clocks.were_always_right()) else { return Ok(()) };
+        for op in &write.ops {
+            let later = self.events_of(&op.row, past).find(|it| {
+                let is_after_key = it.write.timestamp >= (born + 2) * 1000;
+                it.is_delete() && is_after_key && self.sent[it.id].asked.at > sent.asked.at
+            });
+            let later = later.map(|it| it.id);
+            ensure!(later.is_none(), Stamp, "write {id} was delayed past the delete {later:?}");
+        }
+        Ok(())
+    }
+
+    /// Whether `event` arrived from the second `time_s` on, or the tides show that it was saved from then on.
+    fn is_dated_from(&self, event: &Event, time_s: u64) -> bool {
+        let Some(counted) = &self.sent[event.id].counted else { return false };
+        let shows_it = |header: &TideHeader| match event.write.is_proposal() {
+            true => header.tide == counted.saved_at.seq && header.clocks.store.time_s >= time_s,
+            false => !self.is_in(&header.vector, counted) && header.clocks.store.time_s > time_s,
+        };
+        event.write.timestamp >= time_s * 1000
+            || (1..).map_while(|number| self.tide(number)).any(|it| shows_it(&it.header))
+    }
+
     /// Write `id` may get `row_deleted` only after a pull, and for a delete of `row` that its session
     /// has not seen. With right clocks, that delete was not saved before the write was sent. Without
-    /// a pull, the delete's timestamp must be two seconds after the time in the write's key.
+    /// a pull, the delete must have arrived or been saved two seconds after the time in the write's key.
     pub(super) fn check_row_deleted(&self, id: WriteId, row: &RowKey) -> Result<(), Violation> {
         let sent = &self.sent[id];
         let is_earlier = |other: WriteId| {
@@ -85,9 +116,9 @@ impl Oracle {
                     && matches!(self.sent[other].told, Some(Told::Saved(at)) if was_saved(at))
         };
         let born = sent.attempts.as_ref().and_then(|it| it.key.born());
-        let born = born.filter(|_| !sent.if_exists && sent.conditions.is_empty());
+        let born = born.filter(|_| sent.conditions.is_empty());
         let has_cause = self.events.get(row).into_iter().flatten().any(|it| {
-            let is_after_key = born.is_some_and(|born| it.write.timestamp >= (born + 2) * 1000);
+            let is_after_key = born.is_some_and(|born| self.is_dated_from(it, born + 2));
             let came_during_pull = sent.may_pull() && !is_earlier(it.id);
             it.is_delete()
                 && (came_during_pull || is_after_key && !sent.asked.known.contains(it.id))

@@ -83,6 +83,11 @@ fn the_highest_rank_wins_in_every_layout() {
 }
 
 #[test]
+fn a_busy_register_stays_small_while_a_dead_replica_holds_the_tidemark() {
+    assert!(tally_of(Kind::BusyRegister, 8).saved > 2_000);
+}
+
+#[test]
 fn a_replaced_bucket_never_forks_silently() {
     let total = tally_of(Kind::Restore, 40);
     assert!(total.saved > 500 && total.halts > 15, "{total:?}");
@@ -150,6 +155,12 @@ fn keyed_writes_take_effect_once_in_every_other_kind_of_random_run() {
     let Tally { accepted_proposals, replayed, throttled, lost_objects, halts, .. } = total;
     assert!(accepted_proposals > 300 && replayed > 500, "{total:?}");
     assert!(throttled > 100 && lost_objects > 10 && halts > 5, "{total:?}");
+}
+
+#[test]
+fn delayed_writes_undo_no_delete_in_random_runs() {
+    let total = tally_of(Kind::Delayed, 40);
+    assert!(total.accepted_proposals > 300 && total.expired_rows > 10, "{total:?}");
 }
 
 #[test]

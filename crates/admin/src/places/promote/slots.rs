@@ -15,7 +15,11 @@ use tidemark_log::{LogEnd, NoSegment, claim_slot, read_segment, seal_log_at};
 use super::COPY_CONCURRENCY;
 use super::files::put_slot;
 use crate::Result;
+use crate::export::LaterObjects;
 use crate::walk::{Visitor, Walk};
+
+/// A busy fleet stores thousands of segments between two snapshots, and the database waits for them.
+const INPUT_CONCURRENCY: usize = 256;
 
 /// Copies the tides that the snapshot of `manifest` covers and `keep` has left, for the watches and
 /// the history. A mirror has only those that the gatherer's one PUT has reached.
@@ -38,6 +42,34 @@ pub(super) async fn copy_kept_tides(
     };
     let copies = Vec::from_iter(missing.map(|it| copy(it.key)));
     stream::iter(copies).buffer_unordered(COPY_CONCURRENCY).try_collect().await
+}
+
+/// Copies the segments and the cuts of the tides from the snapshot of `manifest` up to `head`. `repair`
+/// makes a lost tide again from those.
+pub(super) async fn copy_inputs_of_tides(
+    home: &Bucket,
+    to: &Bucket,
+    manifest: &Manifest,
+    head: &TideHeader,
+) -> Result<(), BucketError> {
+    let list = |folder| home.list(folder, usize::MAX);
+    let (logs, copies) = futures::try_join!(list(Prefix::Logs), list(Prefix::Copies))?;
+    let is_input = |key: &ObjectKey| match *key {
+        // A log that has been retired since is copied with the stranded ones.
+        ObjectKey::Segment(at) => {
+            head.vector.logs.get(&at.log) >= Some(&at.seq) && !manifest.header.vector.includes(at)
+        }
+        key => key.last_cut() > Some(manifest.header.tide),
+    };
+    let copy = async |key| match home.get(key).await? {
+        Some(bytes) => to.put(key, bytes).await,
+        None => Ok(()),
+    };
+    let keys = logs.iter().chain(&copies).map(|it| it.key).filter(is_input);
+    stream::iter(Vec::from_iter(keys.map(copy)))
+        .buffer_unordered(INPUT_CONCURRENCY)
+        .try_collect()
+        .await
 }
 
 /// The tides that a walk has passed, and the last tide of each term before theirs.
@@ -63,10 +95,16 @@ pub(super) async fn seal_tides(
     // No gatherer has this term, so no mirror has been sent a tide of it.
     let successor = manifest.claim.ok_or_else(|| BucketError::lost(ObjectKey::Manifest))?;
     let mut passed = Passed::default();
+    let mut later = LaterObjects::list(&home.into()).await?;
     let mut walk = Walk::after(&home.into(), manifest.clone().into(), &mut passed).await?;
     while !walk.terms.contains(&successor) {
         if let Some(problem) = walk.problem() {
             return Err(BucketError::from(&problem).into());
+        }
+        // A seal in a slot that has lost its tide would cut off all later ones. A copy keeps it out.
+        later.read_after(&home.into(), walk.head.tide).await?;
+        if later.attest_end_of(&walk) && !later.copied_slots.contains(&walk.end()) {
+            return Err(BucketError::lost(walk.end()).into());
         }
         let slot = TideId { term: walk.term(), tide: walk.head.tide + 1 };
         claim_slot(home, slot, Seal { successor }.encode(slot.key()), || ()).await;
