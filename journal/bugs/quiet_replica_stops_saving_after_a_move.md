@@ -10,6 +10,6 @@
 
 To keep the move open until each log has a segment in the new list would have made every replacement up to 10 s longer.
 
-**Test.** `quiet_replicas_keep_their_logs_and_save_after_a_replacement`. The planted bug is `stores_in_a_list_that_was_left`.
+**Tests.** `fixed/quiet_replica_stops_saving_after_a_move.py` and `quiet_replicas_keep_their_logs_and_save_after_a_replacement`. The planted bug is `stores_in_a_list_that_was_left`.
 
 **Cost.** One timer for each segment in a quorum, and no request.

@@ -8,6 +8,6 @@
 
 **Fix.** Only seals in every place that answers mean that. With fewer, the log counts as read up to the probe that met them, so the tides report the lag (rule R2d).
 
-**Test.** `answers_are_stale_while_a_replica_saves_past_a_seal_in_one_place`. The planted bug is `one_seal_ends_the_lag`.
+**Tests.** `fixed/partly_sealed_slot_keeps_old_answers_fresh.py` and `answers_are_stale_while_a_replica_saves_past_a_seal_in_one_place`. The planted bug is `one_seal_ends_the_lag`.
 
 **Cost.** Answers are `stale` if a log stays partly sealed for over 1.5 s.

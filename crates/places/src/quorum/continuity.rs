@@ -46,8 +46,7 @@ impl Quorum {
     pub(super) async fn read_marks(&self, places: Subset) -> Result<Vec<Marks>> {
         let asked = self.places().iter().filter(|it| places.contains(it.index()));
         let all = try_join_all(Vec::from_iter(asked.cloned().map(Marks::read))).await?;
-        all.iter().for_each(Marks::conclude);
-        Ok(all)
+        Marks::judge(all).await
     }
 
     /// Makes the `places` of a list that is not in use yet sound. Returns whether they all are.
@@ -81,7 +80,7 @@ impl Quorum {
     pub async fn unfit_places(&self) -> Result<BTreeMap<usize, Unfit>> {
         let answers = self.ask_all(Kind::Read, Marks::read).await?;
         let all = Vec::from_iter(answers.into_pairs().map(|(_, marks)| marks));
-        all.iter().for_each(Marks::conclude);
+        let all = Marks::judge(all).await?;
         let judge = |marks: &Marks| match marks.counter() {
             None => Some(Unfit::GoneBack),
             Some(counter) if counter + MAX_MISSED_ROUNDS < last_round(&all) => {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use object_store::memory::InMemory;
+use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use object_store::{ObjectStore, ObjectStoreExt};
 use tidemark_bucket::format::{Mark, PlaceInfo, Segment};
 use tidemark_bucket::{Error, Nonce, Prefix};
@@ -257,4 +258,27 @@ async fn several_keepers_make_no_more_rounds_than_one() {
     };
     futures::join!(keep(0), keep(0), keep(300), keep(900));
     assert_eq!(round().await - before, 10);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_place_with_slow_reads_makes_no_place_seem_unsound() {
+    for delay_ms in [2_200, 3_300] {
+        let database = Database::new().await;
+        let wait_get_per_call = Duration::from_millis(delay_ms);
+        let config = ThrottleConfig { wait_get_per_call, ..ThrottleConfig::default() };
+        let slow = Arc::new(ThrottledStore::new(database.stores[2].clone(), config));
+        let connect = |place: &PlaceInfo| match NAMES.iter().position(|&it| it == place.name) {
+            Some(2) => Ok(Bucket::new(slow.clone(), Env::system(0)).for_database(Nonce(1))),
+            index => Ok(database.direct(index.unwrap())),
+        };
+        let quorum = Quorum::connect(&database.first, 0, connect).unwrap();
+        let look = async {
+            for _ in 0..10 {
+                assert_eq!(quorum.look_after_places().await.unwrap(), Upkeep::Done);
+                assert!(!quorum.places().iter().any(Place::is_unsound));
+                sleep(Duration::from_millis(700)).await;
+            }
+        };
+        futures::join!(look, keep_marks(quorum.clone(), 60), keep_marks(database.connect(), 60));
+    }
 }

@@ -23,7 +23,8 @@ use super::fence::Fencing;
 const MAX_ATTEMPTS: usize = 8;
 
 /// The mark that was last read in each place of one list, by its index.
-pub(super) type Records = Mutex<BTreeMap<usize, Arc<Mark>>>;
+type Known = BTreeMap<usize, Arc<Mark>>;
+pub(super) type Records = Mutex<Known>;
 
 /// The mark or its twin. It has no value if it is damaged, or is another place's.
 type Object = Versioned<Option<Arc<Mark>>>;
@@ -87,23 +88,31 @@ impl View {
 
     /// The highest counter that the other places have recorded for this one.
     pub fn record(&self) -> u64 {
-        let records = self.records.lock();
-        let others = records.iter().filter(|(index, _)| **index != self.index);
+        self.record_in(&self.records.lock())
+    }
+
+    fn record_in(&self, known: &Known) -> u64 {
+        let others = known.iter().filter(|(index, _)| **index != self.index);
         others.map(|(_, mark)| mark.counter(self.index)).max().unwrap_or(0)
     }
 
-    fn is_sound(&self, mark: &Mark) -> bool {
-        // A PUT that created the mark may land again after the place has been emptied.
-        mark.counter(self.index) >= self.record().max(1) && self.is_in_step(mark)
+    fn known(&self) -> Known {
+        self.records.lock().clone()
     }
 
-    /// Each count of a pair is raised to one more than the lower of the two.
-    fn is_in_step(&self, mark: &Mark) -> bool {
-        let records = self.records.lock();
+    fn is_sound(&self, mark: &Mark) -> bool {
+        self.is_sound_by(&self.records.lock(), mark)
+    }
+
+    /// Only what was `known` before the read of `mark` was sent proves a place unsound. The marks go on
+    /// advancing while an answer is on its way, or waits for that of a slow place.
+    fn is_sound_by(&self, known: &Known, mark: &Mark) -> bool {
+        // Each count of a pair is raised to one more than the lower of the two.
         let is_ahead = |(other, theirs): (&usize, &Arc<Mark>)| {
             theirs.pair_count(self.index) > mark.pair_count(*other) + 1
         };
-        !records.iter().any(is_ahead)
+        // A PUT that created the mark may land again after the place has been emptied.
+        mark.counter(self.index) >= self.record_in(known).max(1) && !known.iter().any(is_ahead)
     }
 
     fn unsound(&self) -> Error {
@@ -137,8 +146,16 @@ impl View {
 
     async fn read_sound(&self, bucket: &Bucket) -> Result<Arc<Mark>> {
         for key in self.keys() {
-            let mark = self.read(bucket, key).await?.and_then(|it| it.value);
-            if let Some(mark) = mark.filter(|it| self.is_sound(it)) {
+            let read = async || {
+                let known = self.known();
+                let mark = self.read(bucket, key).await?.and_then(|it| it.value);
+                Ok::<_, Error>(mark.filter(|it| self.is_sound_by(&known, it)))
+            };
+            let mut mark = read().await?;
+            if mark.as_ref().is_some_and(|it| !self.is_sound(it)) {
+                mark = read().await?;
+            }
+            if let Some(mark) = mark {
                 return self.conclude(Some(mark));
             }
         }
@@ -240,20 +257,36 @@ impl Place {
 pub(super) struct Marks {
     place: Place,
     objects: Vec<Option<Object>>,
+    /// The records by which they are judged, if not the latest.
+    judged_by: Option<Known>,
 }
 
 impl Marks {
     pub async fn read(place: Place) -> Result<Self> {
         let (view, bucket) = (place.view(), place.bucket().unchecked());
         let objects = try_join_all(view.keys().map(|key| view.read(&bucket, key))).await?;
-        Ok(Self { place, objects })
+        Ok(Self { place, objects, judged_by: None })
+    }
+
+    /// Gives each of `all` a judgement that later rounds do not change, and makes its place's client act on
+    /// that. A mark that seems to have gone back is read again.
+    pub async fn judge(all: Vec<Self>) -> Result<Vec<Self>> {
+        let judge = async |marks: Self| {
+            let judged_by = Some(marks.place.view().known());
+            let is_in_doubt = marks.sound().count() < marks.intact().count();
+            let marks = if is_in_doubt { Self::read(marks.place).await? } else { marks };
+            let marks = Self { judged_by, ..marks };
+            marks.conclude();
+            Ok(marks)
+        };
+        try_join_all(Vec::from_iter(all.into_iter().map(judge))).await
     }
 
     /// What this process last read or stored in `place`.
     pub fn last_seen(place: Place) -> Self {
         let view = place.view();
         let objects = view.keys().map(|key| view.last_seen.lock().get(&key).cloned()).into();
-        Self { place, objects }
+        Self { place, objects, judged_by: None }
     }
 
     /// Makes the place's client act on these marks. The other places' should have been read by now.
@@ -270,7 +303,10 @@ impl Marks {
     }
 
     fn sound(&self) -> impl Iterator<Item = &Mark> {
-        self.intact().filter(|it| self.place.is_sound(it))
+        self.intact().filter(|it| match &self.judged_by {
+            Some(known) => self.place.view().is_sound_by(known, it),
+            None => self.place.is_sound(it),
+        })
     }
 
     /// The counter that the place keeps whichever object it loses, unless it is unsound.

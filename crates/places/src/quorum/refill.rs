@@ -32,7 +32,7 @@ impl Quorum {
         if unfit.values().all(|&it| it != Unfit::GoneBack) {
             return Ok(Vec::new());
         }
-        let all = self.read_patiently().await;
+        let all = self.read_patiently().await?;
         let has_majority = all.iter().filter(|it| it.is_sound()).count() >= self.majority();
         if has_majority { Ok(Vec::new()) } else { self.refill(&all).await }
     }
@@ -40,7 +40,7 @@ impl Quorum {
     /// Refills the unsound places from all the others, which loses nothing if no process runs. Returns
     /// the places that were refilled.
     pub async fn refill_at_rest(&self) -> Result<Vec<Place>> {
-        let all = self.read_patiently().await;
+        let all = self.read_patiently().await?;
         if all.len() == self.places().len() { self.refill(&all).await } else { Ok(Vec::new()) }
     }
 
@@ -57,9 +57,10 @@ impl Quorum {
         self.ask_all(Kind::Promise, note).await.map(drop)
     }
 
-    async fn read_patiently(&self) -> Vec<Marks> {
+    async fn read_patiently(&self) -> Result<Vec<Marks>> {
         let read = |it: &Place| timeout(LAST_CHANCE, Marks::read(it.clone()));
-        join_all(self.places().iter().map(read)).await.into_iter().flatten().flatten().collect()
+        let all = join_all(self.places().iter().map(read)).await.into_iter().flatten().flatten();
+        Marks::judge(all.collect()).await
     }
 
     /// Leaves out a bucket that a wrong variable may have led to. That is any which has no manifest, if

@@ -34,8 +34,6 @@ impl Quorum {
         if known.places.is_moving() || all.iter().all(Marks::is_whole) {
             return Ok(Upkeep::Done);
         }
-        // A slow read may be older than the last rounds. These follow every record that is known.
-        let all = self.read_marks(Subset::ALL).await?;
         if let Some(astray) = all.iter().find(|it| !it.is_sound() && !it.has_known_address(&all)) {
             let name = astray.place().name();
             return Err(Error::Misconfigured(format!(
@@ -44,7 +42,7 @@ impl Quorum {
                 PlaceInfo::variable_prefix(name)
             )));
         }
-        Ok(if all.iter().all(Marks::is_whole) { Upkeep::Done } else { Upkeep::NeedsReplacement })
+        Ok(Upkeep::NeedsReplacement)
     }
 
     /// Begins a move to the same buckets, unless someone else's swap comes first. All must answer.
