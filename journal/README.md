@@ -20,6 +20,7 @@ The code, its tests and its reviews are all the work of language models. An *ind
 | [gathering](gathering.md) | One sequencer, measured against every replica reading every log. |
 | [causal-context](causal-context.md) | One tide number as a write's causal context, and how a delete wins. **Partly superseded** by [pasts](pasts.md). |
 | [pasts](pasts.md) | A write's past is a session token, so that waiting changes nothing. |
+| [one-check-of-a-write](one-check-of-a-write.md) | A write is checked once, when its past is fixed, against the start of its call. |
 | [delayed-writes](delayed-writes.md) | A dated key keeps a delayed write from undoing a delete. |
 | [format-4](format-4.md) | An upgrade that rewrites only the manifest. |
 | [format-5](format-5.md) | One offline step for all three layouts. |
@@ -65,6 +66,7 @@ The code, its tests and its reviews are all the work of language models. An *ind
 | [quorum-tools](quorum-tools.md) | `export`, `verify` and `repair` on three places, and a turn at the manifest for a slow command. |
 | [quorum-twins](quorum-twins.md) | Outlasting one lost object while another place is silent. |
 | [undecided-ends](undecided-ends.md) | What a backup does at an end of a log that nobody has decided. |
+| [quorum-outages](quorum-outages.md) | One judge of whether a bucket is down, and marks that advance while one is. |
 | [quorum-fences](quorum-fences.md) | Leases and fences, so that a replaced writer cannot save through an emptied place. |
 | [losing-a-region](losing-a-region.md) | Tides sent ahead, an early fence, and a gatherer that needs no home. |
 | [replacing-places](replacing-places.md) | Marks, and why a place that has forgotten is replaced by a move and not refilled. |
@@ -127,6 +129,8 @@ The code, its tests and its reviews are all the work of language models. An *ind
 | [fast-reads-and-writes](fast-reads-and-writes.md) | Kept JSON, known vectors, batched reads, one record of own writes, and the lock. Two rates missed their targets. |
 | [http-server](http-server.md) | The cost of a request, disconnected clients, and HTTP/2. |
 | [hostile-clients](hostile-clients.md) | Cross-origin requests, silent connections and forged tokens. |
+| [bookmarks](bookmarks.md) | A bookmark or cursor names what it belongs to. |
+| [stolen-credentials](stolen-credentials.md) | Why a replica's credentials can still add a mirror. |
 | [access](access.md) | Tokens with limits, revoking them, and the audit log. |
 | [load-balancer](load-balancer.md) | Draining, readiness for reads, and keeping a client on one replica. |
 | [visible-metric](visible-metric.md) | How a replica learns how long writes took to show. |

@@ -1828,3 +1828,26 @@ The mix `forced-promotion` had not been run on format 5, and failed (seed 71110)
 | `forced-promotion` | Every old process must have stopped 25 s after the fault. The old database is brought back by `places promote --accept-loss`, and must still have every write that it saved. | Stricter about stopping. The checks of data are the same. |
 | That mix and `last-place` | The old processes may exit from the promotion on. Their deadlines are suspended from then, and no longer only from the fault's end. | Looser by those seconds, for the old database only |
 | The same | The old token is fetched before the fault. In seed 71121 the replica had exited, so a write without a token was expected to fail. | Stricter: there must be a token. |
+
+## Token files and cursors
+
+| Test | What differs | Strictness |
+|---|---|---|
+| `a_search_finds_counts_and_points_to_only_the_own_rows` | It gave a limited token's cursor to an unlimited token, to see where it stood. That is now `invalid`, which the test asserts. It decodes the cursor instead. | Stricter: the cursor must stand exactly at the last row that was returned. |
+| Three token files in `audit.rs`, `floods.rs` and `reload.rs` | They end with a line break. | The same |
+| `comments_and_the_way_of_saving_change_nothing` | Its comment no longer has `table=`, which is now a case of `a_bad_line_is_named_but_not_quoted`. | Stricter |
+| `slow_huge_answer_outlasts_anothers_timeout.py` | It has moved to `fixed`, and requires 200, where any status but 429 passed. | Stricter |
+
+## One check of a delayed write
+
+A second reader, who had not written them, compared each of these with the rule, as also those of the sections before and after.
+
+| Test | What differs | Strictness |
+|---|---|---|
+| `test_the_first_key_has_a_replicas_time`, `test_no_key_is_sent_to_a_proxy_before…` | The mock's clock is in the middle of the 100 s that they accept, and not at their start. A key now has the start of its call, which is before the mock's answer. | The same: a key by the client's own clock fails. |
+| The oracle's `check_row_deleted`, and `row_deleted` of the promises | A late write with `if_exists` may be refused too. The oracle also accepts tides that show that the delete was saved late, and the promises accept an expiry. | They follow the wider rule. The oracle now also checks that each saved write needed no refusal. |
+| The oracle's check that a refused `if_exists` has pulled | Not for `row_deleted` under a dated key, which needs no pull. | The same for `no_such_row` |
+
+## The keeper of the marks
+
+- `a_place_that_refuses_writes_is_not_spare` called the compactor's round four times, and expected each to fail. That function no longer writes. The test now runs the task that keeps the marks for four rounds, and still expects that no place is spare.

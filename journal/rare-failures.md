@@ -285,7 +285,7 @@ Two runs of other commits were traced:
 | Run | What the trace shows |
 |---|---|
 | `keyed-mixed` 5597, at `05f765e` | A tide's copy was left with 8 bytes. The sweeper keeps whatever is small enough to be a seal, so it stayed for good. |
-| `keyed-mixed` 1730001471 | A slot was falsely sealed, and the next segment was lost and then sealed, while a third landed. That looks like two losses, so the log [needs `repair`](../docs/known-issues.md). No write in it had been saved. |
+| `keyed-mixed` 1730001471 | A slot was falsely sealed, and the next segment was lost and then sealed, while a third landed. That looks like two losses, so the log [needs `repair`](../README.md#known-issues). No write in it had been saved. |
 
 ## Azurite on a busy machine
 

@@ -58,7 +58,7 @@ was stored after the home had been emptied. In three, the gatherer could not rea
 joined after up to 4.9 s, and its first read timed out after 5 s. The promise is 10 s, and that is what runs with a far compactor demand. Runs without one keep the shorter limit.
 
 With format 3, 1,200 runs of the kind `mirrors` passed. With format 4, two of 2,000 failed: seeds 945 and 960. In both, every compactor is dead, a replica in Sydney gathers, and a strong read times out
-with all mirrors healed. In 960 LIST fails too, which is [a known issue](../docs/known-issues.md). In 945 the tides come only twice a second, 10 s after the store last throttled.
+with all mirrors healed. In 960 LIST fails too, which is [a known issue](../README.md#known-issues). In 945 the tides come only twice a second, 10 s after the store last throttled.
 
 ## The benchmark
 

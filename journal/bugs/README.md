@@ -2,7 +2,7 @@
 
 Each file says how a bug showed, what caused it, how it was fixed, which test shows it, what the fix cost, and who found it. Most are named after the
 script that first showed them on real processes. Such a script gives way to a regression test, or becomes one. The bugs that are still open are
-[in the README](../../docs/known-issues.md), and their scripts have their causes.
+[in the README](../../README.md#known-issues), and their scripts have their causes.
 
 | Bug | What a user saw |
 |---|---|
@@ -19,9 +19,11 @@ script that first showed them on real processes. Such a script gives way to a re
 | [async_calls_outlive_retry_for](async_calls_outlive_retry_for.md) | Calls of Python's `AsyncClient` outlived `retry_for` |
 | [async_client_in_threads_raises](async_client_in_threads_raises.md) | An `AsyncClient` that the event loops of several threads shared raised `RuntimeError` |
 | [asynchronous_watch_fails_in_a_child](asynchronous_watch_fails_in_a_child.md) | An asynchronous watch failed in a forked child |
+| [audit_log_omits_denied_writes](audit_log_omits_denied_writes.md) | The audit log left out probes |
 | [azures_lasting_409s_are_called_a_race](azures_lasting_409s_are_called_a_race.md) | Every 409 was called a race |
 | [backlog_is_gathered_too_slowly](backlog_is_gathered_too_slowly.md) | A minute of segments took 15 s to gather |
 | [backup_of_one_table_drops_replayed_writes](backup_of_one_table_drops_replayed_writes.md) | A backup of one table confirmed replayed writes to the others |
+| [bad_token_file_removes_a_tokens_limits](bad_token_file_removes_a_tokens_limits.md) | A mistake in the token file removed a token's limits |
 | [balancer_hides_a_disconnection](balancer_hides_a_disconnection.md) | The balancer hid that a client had left |
 | [balancer_misses_a_replica_in_an_outage](balancer_misses_a_replica_in_an_outage.md) | In an outage, the balancer missed the replica that could answer |
 | [balancer_picks_the_wrong_replica](balancer_picks_the_wrong_replica.md) | The balancer missed the index, and kept readers at a replica that was cut off |
@@ -32,16 +34,21 @@ script that first showed them on real processes. Such a script gives way to a re
 | [batched_get_outlasts_retry_for](batched_get_outlasts_retry_for.md) | A `get` that left its batch got `retry_for` a second time |
 | [benchmark_checker_blames_waiting_write](benchmark_checker_blames_waiting_write.md) | The benchmark's checker called right answers wrong |
 | [board_shows_another_depot_or_driver](board_shows_another_depot_or_driver.md) | The board showed another depot's loads, and another driver |
+| [bound_on_a_large_row_misses_its_delete](bound_on_a_large_row_misses_its_delete.md) | A bound on an absent counter of a large row could miss the row's delete |
 | [bound_on_a_register_always_passes](bound_on_a_register_always_passes.md) | `at_most` on a counter passed beside a register of that name, whatever its value |
 | [cancelled_http2_writes_are_stamped](cancelled_http2_writes_are_stamped.md) | Writes that an HTTP/2 client had cancelled overwrote newer values |
 | [changelog_lacks_changes_of_values](changelog_lacks_changes_of_values.md) | The changelog lacked three changes to the libraries' values |
 | [changes_leaves_out_an_import](changes_leaves_out_an_import.md) | `changes` left out an import |
+| [changes_misses_a_write_beside_a_snapshots_own](changes_misses_a_write_beside_a_snapshots_own.md) | The lines of `changes --from NAME` lost a counter, or a remove |
+| [changes_omits_ranked_writes_that_lost_within_a_tide](changes_omits_ranked_writes_that_lost_within_a_tide.md) | `changes --lost` showed 2 of 12 writes that had lost to a rank |
 | [changes_refuses_a_snapshot_among_replaced_tides](changes_refuses_a_snapshot_among_replaced_tides.md) | `changes --from` refuses a snapshot whose tides `repair` has replaced |
 | [changes_refuses_a_snapshot_of_a_stopped_database](changes_refuses_a_snapshot_of_a_stopped_database.md) | `changes` refused a snapshot that was made while nobody gathered |
 | [changes_skips_writes_around_a_takeover](changes_skips_writes_around_a_takeover.md) | `changes` skipped writes around a takeover |
 | [checked_delete_erases_a_waiting_conditional_write](checked_delete_erases_a_waiting_conditional_write.md) | A checked delete erased a conditional write that was waiting |
+| [checked_delete_erases_a_write_that_began_too_early](checked_delete_erases_a_write_that_began_too_early.md) | A checked delete erased a saved write whose body came late |
 | [checked_delete_overrules_a_write_with_if_exists](checked_delete_overrules_a_write_with_if_exists.md) | A delete with `unchanged_since` erased a saved write with `if_exists` |
 | [claims_collide_for_ever](claims_collide_for_ever.md) | Two healthy compactors claimed for ever, and nothing was compacted |
+| [client_redates_a_refused_write](client_redates_a_refused_write.md) | A library's retry brought a deleted row back |
 | [client_skips_a_replica_that_has_just_recovered](client_skips_a_replica_that_has_just_recovered.md) | A client skipped a replica that had just recovered |
 | [clock_behind_at_the_start_delays_expiry](clock_behind_at_the_start_delays_expiry.md) | A store's clock that is behind as a gatherer starts can delay expiry for a day (open) |
 | [clock_step_refuses_writes](clock_step_refuses_writes.md) | A replica refused writes for seconds after its wall clock was set forward |
@@ -69,13 +76,14 @@ script that first showed them on real processes. Such a script gives way to a re
 | [copied_client_drops_saved_writes](copied_client_drops_saved_writes.md) | Copies of a Python client made the same keys |
 | [copy_is_told_to_delete_the_originals_mirrors](copy_is_told_to_delete_the_originals_mirrors.md) | `places set` on a copy offered the original's mirrors for deletion |
 | [copy_of_a_quorum_opens_the_original](copy_of_a_quorum_opens_the_original.md) | A quorum's copy opened the original |
+| [copy_of_format_4_with_mirrors_cannot_be_opened](copy_of_format_4_with_mirrors_cannot_be_opened.md) | A copy of a database of format 4 with mirrors could not be opened |
 | [correct_replica_counts_itself_behind](correct_replica_counts_itself_behind.md) | The only correct replica took itself for behind, and rows were deleted early |
 | [correct_replica_loses_its_say](correct_replica_loses_its_say.md) | The one correct replica lost its say in a restart or a takeover |
 | [corrected_clock_gets_expire_refused](corrected_clock_gets_expire_refused.md) | `expire` was refused after a clock had been corrected |
 | [corrected_wall_clock_stamps_early](corrected_wall_clock_stamps_early.md) | A replica whose clock had just been corrected stamped a write 4 s early |
+| [crash_loop_delays_a_takeover](crash_loop_delays_a_takeover.md) | The logs of a crash loop delayed a takeover |
 | [csv_first_row_is_taken_for_a_header](csv_first_row_is_taken_for_a_header.md) | A CSV file's first row was taken for a header |
 | [csv_plain_numbers_become_text](csv_plain_numbers_become_text.md) | Plain numbers in a CSV file became text |
-| [crash_loop_delays_a_takeover](crash_loop_delays_a_takeover.md) | The logs of a crash loop delayed a takeover |
 | [csv_title_with_two_cells_is_the_header](csv_title_with_two_cells_is_the_header.md) | A CSV title was taken for the header, and stray quotes joined rows |
 | [csv_values_of_several_lines_are_refused](csv_values_of_several_lines_are_refused.md) | Valid CSV values of several lines were refused |
 | [cut_emoji_spoils_a_parquet_column](cut_emoji_spoils_a_parquet_column.md) | One text with half an emoji made a Parquet export unreadable |
@@ -96,20 +104,27 @@ script that first showed them on real processes. Such a script gives way to a re
 | [delayed_load_refills_counters_at_zero](delayed_load_refills_counters_at_zero.md) | A delayed write of `load` refilled counters that were back at zero |
 | [delayed_promotion_stops_the_home_after_its_undo](delayed_promotion_stops_the_home_after_its_undo.md) | A delayed promotion stopped the database after its undo |
 | [delayed_seal_drops_later_writes](delayed_seal_drops_later_writes.md) | A seal that landed in a hole dropped every later write |
+| [delayed_strong_write_revives_row](delayed_strong_write_revives_row.md) | A late strong write brought a deleted row back |
+| [delayed_write_changes_or_erases_a_new_row](delayed_write_changes_or_erases_a_new_row.md) | A late write changed or erased a row that was made anew |
 | [delayed_write_revives_a_row](delayed_write_revives_a_row.md) | A write that the network delayed brought back a deleted row |
+| [delayed_write_undoes_an_expiry_or_a_checked_delete](delayed_write_undoes_an_expiry_or_a_checked_delete.md) | A late write brought a row back after an expiry or `delete --prefix` |
 | [delete_prefix_deletes_newer_rows](delete_prefix_deletes_newer_rows.md) | `delete --prefix` deleted rows that were saved after it began |
 | [delete_prefix_erases_a_write_at_its_own_replica](delete_prefix_erases_a_write_at_its_own_replica.md) | `delete --prefix` erased a write at its own replica |
 | [delete_prefix_fails_beside_writes](delete_prefix_fails_beside_writes.md) | `delete --prefix` stopped beside other writes |
+| [delete_with_not_deleted_since_erases_the_next_row](delete_with_not_deleted_since_erases_the_next_row.md) | A delete with `not_deleted_since` erased the next row |
 | [digest_repeats_failed_gets_at_once](digest_repeats_failed_gets_at_once.md) | A digest repeated failed GETs without a pause |
 | [drains_probe_the_next_slot_twice](drains_probe_the_next_slot_twice.md) | Drains probed the next slot twice |
 | [earlier_client_revives_deleted_row](earlier_client_revives_deleted_row.md) | An earlier client brought back a row that was deleted during its strong write |
 | [early_sighup_kills_a_server](early_sighup_kills_a_server.md) | A SIGHUP just after the start killed a server |
 | [embedded_call_stops_cold_reads](embedded_call_stops_cold_reads.md) | One call from a short-lived runtime stopped an embedded replica's cold reads |
+| [emptied_large_row_keeps_its_table_listed](emptied_large_row_keeps_its_table_listed.md) | A table was listed although its only row was gone |
 | [emptied_place_counts_before_any_compactor_ran](emptied_place_counts_before_any_compactor_ran.md) | An emptied place counted until a compactor had run |
 | [emptied_place_counts_before_it_has_marks](emptied_place_counts_before_it_has_marks.md) | An emptied place counted after an upgrade or a move, until a compactor had run |
 | [emptied_place_is_spare_before_it_has_files](emptied_place_is_spare_before_it_has_files.md) | An emptied place is spare before it has its files |
 | [empty_segment_lifts_the_tidemark](empty_segment_lifts_the_tidemark.md) | An empty segment of `repair` lifted the tidemark past a later write |
 | [empty_session_breaks_watch](empty_session_breaks_watch.md) | With an empty session token, a watch died at its first failover |
+| [empty_session_token_is_sent](empty_session_token_is_sent.md) | An empty session token was sent |
+| [endpoint_with_a_last_slash_loses_writes_from_backups](endpoint_with_a_last_slash_loses_writes_from_backups.md) | With an endpoint that ended in a slash, backups lacked saved writes |
 | [escaped_members_pass_the_limits_of_answers](escaped_members_pass_the_limits_of_answers.md) | Escaped members took answers past their limit |
 | [every_read_of_an_outage_visits_every_region](every_read_of_an_outage_visits_every_region.md) | While the bucket was down, every read waited for each of a client's replicas |
 | [exact_number_breaks_statistics](exact_number_breaks_statistics.md) | An `ExactNumber` did not work wherever a float did |
@@ -121,7 +136,9 @@ script that first showed them on real processes. Such a script gives way to a re
 | [export_ignores_later_tides](export_ignores_later_tides.md) | An export succeeded without saved writes, although the bucket showed the gap |
 | [export_misses_a_twin](export_misses_a_twin.md) | An export lacked a segment that only a twin had |
 | [export_misses_lost_last_tide](export_misses_lost_last_tide.md) | An export lacked a saved write if the newest tide was lost |
+| [export_of_a_version_ends_at_one_timeout](export_of_a_version_ends_at_one_timeout.md) | `export --at` ended at the first read that timed out |
 | [export_refuses_during_an_interrupted_move](export_refuses_during_an_interrupted_move.md) | No backup could be made during an interrupted move |
+| [export_says_a_stored_backup_is_not_found](export_says_a_stored_backup_is_not_found.md) | An export said that a stored backup was not found |
 | [export_trusts_error_as_listing](export_trusts_error_as_listing.md) | An export succeeded with half of the rows |
 | [failed_export_replaces_good_backup](failed_export_replaces_good_backup.md) | A failed export replaced the last good backup |
 | [failed_imports_block_the_database](failed_imports_block_the_database.md) | After eight failed imports, no import and no process could start |
@@ -149,6 +166,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [first_write_waits_twice_for_silent_replicas](first_write_waits_twice_for_silent_replicas.md) | A first write waited twice for each silent replica |
 | [flowing_download_leaves_mirror](flowing_download_leaves_mirror.md) | A large download left its mirror although its bytes flowed |
 | [forced_promotion_drops_the_imported_rows](forced_promotion_drops_the_imported_rows.md) | A forced promotion dropped the imported rows |
+| [forced_promotion_lacks_far_more_than_a_second](forced_promotion_lacks_far_more_than_a_second.md) | A forced promotion lacked all writes since the compactor had died |
 | [foreign_segment_is_accepted_after_16_terms](foreign_segment_is_accepted_after_16_terms.md) | A segment of another history was accepted after 16 takeovers |
 | [forked_client_hangs_for_ever](forked_client_hangs_for_ever.md) | The Python client hung for ever in a forked child |
 | [forked_rust_clients_make_the_same_keys](forked_rust_clients_make_the_same_keys.md) | Forked copies of a Rust client made the same keys |
@@ -156,6 +174,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [fresh_answer_is_seconds_old](fresh_answer_is_seconds_old.md) | An answer said `stale: false`, and lacked a tide that was nearly 2 s old |
 | [fresh_answer_lacks_old_write](fresh_answer_lacks_old_write.md) | An answer was fresh although nobody had gathered for seconds |
 | [frozen_socket_revives_rows](frozen_socket_revives_rows.md) | Writes that waited in a paused replica's sockets brought deleted rows back |
+| [full_audit_disk_drops_the_lines_of_saved_writes](full_audit_disk_drops_the_lines_of_saved_writes.md) | A full disk dropped the audit lines of saved writes |
 | [gap_grows_unannounced_after_an_offer](gap_grows_unannounced_after_an_offer.md) | A gatherer was replaced because its gap grew during an offer |
 | [garbled_downloads_raise_an_alarm](garbled_downloads_raise_an_alarm.md) | Two garbled downloads in a row had an intact object reported as damaged |
 | [garbled_read_rolls_a_place_back](garbled_read_rolls_a_place_back.md) | Two garbled downloads made a process put an older manifest over a newer one |
@@ -177,6 +196,8 @@ script that first showed them on real processes. Such a script gives way to a re
 | [heartbeat_of_the_dead_looks_newer](heartbeat_of_the_dead_looks_newer.md) | A dead gatherer's last heartbeat looked newer than it was |
 | [held_copy_fails_when_cut_off](held_copy_fails_when_cut_off.md) | A replica that held every row left some in the bucket after a burst |
 | [hole_search_floods_throttled_store](hole_search_floods_throttled_store.md) | The search for holes flooded a throttled store |
+| [http2_answers_have_no_date](http2_answers_have_no_date.md) | Answers over HTTP/2 had no date |
+| [http2_never_sends_100_continue](http2_never_sends_100_continue.md) | A client that waited for 100 Continue over HTTP/2 timed out |
 | [httpx_loses_answer_at_shutdown](httpx_loses_answer_at_shutdown.md) | `httpx` over HTTP/2 lost an answer at a graceful shutdown |
 | [huge_backlog_is_gathered_too_slowly](huge_backlog_is_gathered_too_slowly.md) | Minutes of small segments took over 10 s to gather |
 | [hung_audit_log](hung_audit_log.md) | An audit log that hung stopped revocations, and raised no alert |
@@ -203,6 +224,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [key_counts_twice_after_limits_change](key_counts_twice_after_limits_change.md) | A keyed write counted twice if its token's limits changed between two attempts |
 | [keyed_strong_write_revives_row](keyed_strong_write_revives_row.md) | A strong write undoes what was written just after it arrived |
 | [kill_spoils_the_next_audit_line](kill_spoils_the_next_audit_line.md) | A kill spoiled the next line of the audit log |
+| [kms_policy_does_not_cover_directory_buckets](kms_policy_does_not_cover_directory_buckets.md) | The policy for a KMS key allowed nothing for a directory bucket |
 | [large_answer_takes_twice_its_size](large_answer_takes_twice_its_size.md) | A large page was held in memory twice |
 | [large_own_writes_stop_queries](large_own_writes_stop_queries.md) | Queries failed after a write that changed much of an index |
 | [large_values_converge_late](large_values_converge_late.md) | Ten seconds of large values took over 10 s to show |
@@ -213,9 +235,15 @@ script that first showed them on real processes. Such a script gives way to a re
 | [late_pushes_double_the_puts](late_pushes_double_the_puts.md) | A fleet that was short of CPU sent twice the segments |
 | [late_second_load_doubles_counters](late_second_load_doubles_counters.md) | A late second `load` doubled counters |
 | [late_tide_sets_slow_replica_back](late_tide_sets_slow_replica_back.md) | After an outage, a late tide set a slow replica's timestamps back |
+| [late_write_is_refused_after_a_restart](late_write_is_refused_after_a_restart.md) | A late write that creates a row was refused by every replica |
 | [limited_key_causes_takeovers](limited_key_causes_takeovers.md) | A store that limits the writes to a key caused needless takeovers |
 | [limited_token_finds_anothers_keys](limited_token_finds_anothers_keys.md) | A limited token could tell which keys another had used, and block its writes |
+| [live_query_behind_haproxy_never_finds_its_index](live_query_behind_haproxy_never_finds_its_index.md) | Behind HAProxy, a live query never found its index |
+| [live_query_changes_with_the_callers_list](live_query_changes_with_the_callers_list.md) | A live query took on another filter at a failover |
+| [live_query_is_wrong_after_its_token_changes](live_query_is_wrong_after_its_token_changes.md) | A live query kept rows that its token had lost |
+| [live_query_keeps_old_rows_after_its_index_changes](live_query_keeps_old_rows_after_its_index_changes.md) | A live query kept the rows of an index that had changed |
 | [load_after_a_delete_writes_nothing](load_after_a_delete_writes_nothing.md) | `load` said "Loaded" and wrote nothing |
+| [load_that_spans_the_upgrade_adds_twice](load_that_spans_the_upgrade_adds_twice.md) | A `load --add` that an upgrade had interrupted added its file twice |
 | [load_trusts_its_keys](load_trusts_its_keys.md) | `load` dropped increments, doubled them, or undid later writes |
 | [load_writes_part_of_a_refused_file](load_writes_part_of_a_refused_file.md) | `load` wrote part of a file that it then refused |
 | [lone_fast_timer_stamps_ahead](lone_fast_timer_stamps_ahead.md) | A replica whose wall clock stood still stamped over a second ahead |
@@ -261,21 +289,26 @@ script that first showed them on real processes. Such a script gives way to a re
 | [no_promotion_after_the_new_home_went_back](no_promotion_after_the_new_home_went_back.md) | No mirror could be promoted after the new home had gone back to a mirror |
 | [no_such_row_is_forgotten](no_such_row_is_forgotten.md) | After `no_such_row`, the same session read that row on another replica |
 | [no_takeover_without_the_manifest](no_takeover_without_the_manifest.md) | If nobody could store the manifest, nobody replaced a dead gatherer |
+| [not_deleted_since_is_false_after_other_writes](not_deleted_since_is_false_after_other_writes.md) | `not_deleted_since` was false for a row that nobody had deleted |
 | [null_key_ends_as_unknown](null_key_ends_as_unknown.md) | TypeScript's null key ended as an unknown write |
 | [old_check_vouches_for_an_emptied_place](old_check_vouches_for_an_emptied_place.md) | A check from before a place was emptied vouched for its "absent" |
+| [old_date_in_a_tide_hides_a_delete](old_date_in_a_tide_hides_a_delete.md) | A tide with an old date hid a delete from a late write |
 | [old_disk_replays_every_tide](old_disk_replays_every_tide.md) | A replica on a disk that was a minute old needed over 10 s to answer |
 | [old_join_request_lowers_timestamps](old_join_request_lowers_timestamps.md) | After an outage, a slow replica's later write lost to an earlier one |
 | [old_joins_lock_out_new_replicas](old_joins_lock_out_new_replicas.md) | While DELETE failed, 2,000 old join requests kept new replicas out |
+| [old_loss_report_hides_a_rolled_back_home](old_loss_report_hides_a_rolled_back_home.md) | After any earlier repair, a rolled-back home was no longer seen to be behind its mirror |
 | [old_manifest_and_pointer_start_second_history](old_manifest_and_pointer_start_second_history.md) | An old manifest with an old pointer began a second history |
 | [old_manifest_destroys_newer_data](old_manifest_destroys_newer_data.md) | An old manifest made restarted processes destroy newer data |
 | [old_manifest_without_list_starts_second_history](old_manifest_without_list_starts_second_history.md) | An old manifest with its old copy and pointer began a second history while LIST failed |
 | [old_reading_raises_timestamp](old_reading_raises_timestamp.md) | A write was stamped ten minutes ahead after two wrong dates |
 | [one_bad_date_header_jumps_clock](one_bad_date_header_jumps_clock.md) | One wrong `Date` header moved the database's clock for good |
 | [one_customers_write_discards_the_index](one_customers_write_discards_the_index.md) | One customer's small write made every replica discard its index |
+| [one_failed_request_leaves_a_bucket_out](one_failed_request_leaves_a_bucket_out.md) | One failed request could cost a write that another bucket had forgotten |
 | [one_fast_error_starves_cold_reads](one_fast_error_starves_cold_reads.md) | Cold reads timed out long after one quick error |
 | [one_fast_timer_carries_clock_ahead](one_fast_timer_carries_clock_ahead.md) | A standby with a fast timer took over, and later register writes lost to earlier ones |
 | [one_fault_at_log_end_needs_repair](one_fault_at_log_end_needs_repair.md) | One fault at the end of a log stopped strong reads until `repair` |
 | [one_imported_deadline_stops_every_revert](one_imported_deadline_stops_every_revert.md) | One imported deadline stopped every revert |
+| [one_lost_tide_hides_later_versions](one_lost_tide_hides_later_versions.md) | After one tide was lost, every later version was said not to exist |
 | [one_lost_tide_lowers_age](one_lost_tide_lowers_age.md) | The 404s of one lost tide made an age too low |
 | [one_lost_tide_resets_a_watch](one_lost_tide_resets_a_watch.md) | One lost tide reset a watch |
 | [one_places_404_keeps_answers_fresh](one_places_404_keeps_answers_fresh.md) | One place's 404 kept a quorum's answers fresh |
@@ -283,18 +316,22 @@ script that first showed them on real processes. Such a script gives way to a re
 | [one_slow_answer_stalls_log](one_slow_answer_stalls_log.md) | One answer that trickled in kept the replicas apart for a minute |
 | [one_slow_download_delays_later_takeovers](one_slow_download_delays_later_takeovers.md) | One slow download delayed later takeovers |
 | [one_slow_read_causes_a_takeover](one_slow_read_causes_a_takeover.md) | One slow answer made a gatherer offer its place |
+| [one_takeover_sets_off_more](one_takeover_sets_off_more.md) | One takeover set off more |
 | [one_timer_jump_turns_keys_away](one_timer_jump_turns_keys_away.md) | One machine's timer jumped by a day, and every new dated key was rejected |
 | [one_token_keeps_the_turn_for_huge_answers](one_token_keeps_the_turn_for_huge_answers.md) | One token could keep the turn for huge answers |
 | [one_token_takes_every_connection](one_token_takes_every_connection.md) | One token could take every connection, or every request |
 | [one_token_takes_shared_memory_and_fetches](one_token_takes_shared_memory_and_fetches.md) | One token could take the memory for answers and bodies, the fetches and the streams |
 | [one_token_takes_the_memory_for_waiting_writes](one_token_takes_the_memory_for_waiting_writes.md) | One token could take the memory for waiting writes |
+| [one_value_makes_group_discard_the_index](one_value_makes_group_discard_the_index.md) | One value made every `group` query discard the index |
 | [one_wrong_store_server_stops_writes](one_wrong_store_server_stops_writes.md) | One store server with a wrong clock stopped writes |
+| [other_conditions_pass_for_a_replay](other_conditions_pass_for_a_replay.md) | Another conditional write under a used key was answered as a repeat |
 | [other_write_is_told_saved](other_write_is_told_saved.md) | A different write under a used key was told "saved" |
 | [outage_after_a_wrong_clock_delays_expiry](outage_after_a_wrong_clock_delays_expiry.md) | An outage after a wrong clock delayed expiry for a day |
 | [overruled_write_is_not_reported](overruled_write_is_not_reported.md) | A write that a delete overruled was not reported, if its replica had been busy |
 | [overtaken_wrong_date](overtaken_wrong_date.md) | A wrong date that was overtaken counted one second twice |
 | [owner_saves_past_a_lost_seal](owner_saves_past_a_lost_seal.md) | A paused owner saved a write behind lost seals |
 | [padded_bookmark_moves_the_session_back](padded_bookmark_moves_the_session_back.md) | A bookmark with a space moved a session back |
+| [parquet_export_of_no_rows_replaces_the_file](parquet_export_of_no_rows_replaces_the_file.md) | A Parquet export of a mistyped table replaced the good file |
 | [past_throttling_doubles_the_wait](past_throttling_doubles_the_wait.md) | After throttling had ended, half a seal still doubled the wait for a gatherer |
 | [paused_gatherer_passes_its_seals_twin](paused_gatherer_passes_its_seals_twin.md) | A reader followed a paused gatherer past one lost seal |
 | [paused_replica_counts_plain_key_twice](paused_replica_counts_plain_key_twice.md) | An attempt with a plain key counted again after its replica had been paused |
@@ -307,29 +344,42 @@ script that first showed them on real processes. Such a script gives way to a re
 | [plain_key_is_taken_for_dated](plain_key_is_taken_for_dated.md) | An ordinary key was rejected as too old, or its write was dropped as a repeat of another |
 | [plain_write_waits_for_the_gatherer](plain_write_waits_for_the_gatherer.md) | A plain write waited for a takeover |
 | [plain_writes_wait_for_a_long_takeover](plain_writes_wait_for_a_long_takeover.md) | Plain writes waited for a long takeover |
+| [promote_changes_a_database_of_format_4](promote_changes_a_database_of_format_4.md) | `places promote` left a database of format 4 that neither program could start on |
 | [promotion_after_a_repair_stops_the_database](promotion_after_a_repair_stops_the_database.md) | A promotion after a repair stopped the database |
 | [promotion_after_rollback_drops_the_mirrors_writes](promotion_after_rollback_drops_the_mirrors_writes.md) | A promotion after a rollback dropped the mirror's writes |
+| [promotion_leaves_stranded_saved_writes_behind](promotion_leaves_stranded_saved_writes_behind.md) | A promotion left the last copy of saved writes in the old home |
 | [promotion_moves_the_prefix_that_a_copy_replaced](promotion_moves_the_prefix_that_a_copy_replaced.md) | A promotion moved the prefix that a copy had replaced |
 | [promotion_races_a_move_to_a_quorum](promotion_races_a_move_to_a_quorum.md) | A promotion could freeze a home that had just become a quorum |
 | [promotion_stops_the_database_at_a_damaged_old_seal](promotion_stops_the_database_at_a_damaged_old_seal.md) | A promotion stopped the database at a damaged old seal |
+| [promotion_takes_a_lost_tide_for_the_end](promotion_takes_a_lost_tide_for_the_end.md) | A promotion dropped every tide after a lost one, and said that nothing was lost |
+| [python_client_never_fails_back_over_a_long_link](python_client_never_fails_back_over_a_long_link.md) | A Python client never failed back over a long link |
 | [python_encodes_writes_slowly](python_encodes_writes_slowly.md) | Python encoded writes about six times slower than the release |
+| [python_key_is_dated_decades_ahead](python_key_is_dated_decades_ahead.md) | A Python client could date a first key decades ahead |
 | [query_misses_text_that_looks_like_a_number](query_misses_text_that_looks_like_a_number.md) | `tidemark query` missed text that looks like a number |
 | [query_never_retries_restarted_index](query_never_retries_restarted_index.md) | A call never asked a restarted replica again |
 | [queueing_store_gets_writes_refused](queueing_store_gets_writes_refused.md) | On a store that only queued, a fleet refused writes |
+| [quiet_replica_stops_saving_after_a_move](quiet_replica_stops_saving_after_a_move.md) | After a bucket was replaced, a quiet replica saved nothing for a minute |
 | [random_503s_prolong_a_shortage](random_503s_prolong_a_shortage.md) | Open: after a shortage, 1% of random 503s keep the fleet slowed |
+| [ranked_writes_with_keys_corrupt_a_busy_row](ranked_writes_with_keys_corrupt_a_busy_row.md) | The compactor published a file that nobody could read, and a busy row was lost |
 | [read_only_disk_stops_replica](read_only_disk_stops_replica.md) | A replica did not start on a read-only disk |
 | [read_only_export_trusts_a_copy](read_only_export_trusts_a_copy.md) | A read-only export had a write that never counted |
 | [read_token_stops_writes](read_token_stops_writes.md) | A token that may only read stopped all writes |
+| [reads_behind_haproxy_fail_as_an_outage_begins](reads_behind_haproxy_fail_as_an_outage_begins.md) | Behind HAProxy, reads failed for a second as an outage began |
 | [reads_fetch_from_every_tide](reads_fetch_from_every_tide.md) | With little memory and no compactor, a read fetched from every tide |
 | [rebuilt_tide_ends_strong_read_early](rebuilt_tide_ends_strong_read_early.md) | After `repair` had rebuilt a tide, a strong read missed a saved write |
+| [rebuilt_tide_has_another_order](rebuilt_tide_has_another_order.md) | A tide that was made again had another order, and lost a write |
 | [redirect_counts_as_saved](redirect_counts_as_saved.md) | Writes were reported saved while a gateway redirected to its maintenance page |
+| [redirect_of_a_backup_shows_the_token_to_a_stranger](redirect_of_a_backup_shows_the_token_to_a_stranger.md) | A redirect sent a backup's session token to another server |
 | [refill_misses_a_write_in_flight](refill_misses_a_write_in_flight.md) | A write was saved on the word of a place that had been emptied since |
+| [refused_delete_blocks_writes_for_a_minute](refused_delete_blocks_writes_for_a_minute.md) | A refused checked delete blocked writes with `if_exists` for a minute |
 | [refused_delete_causes_no_such_row](refused_delete_causes_no_such_row.md) | `if_exists` said `no_such_row` for a row that always existed |
 | [refused_writes_fill_the_audit_log](refused_writes_fill_the_audit_log.md) | A limited token could fill the audit log, and so stop every write |
 | [reload_accepts_an_expired_certificate](reload_accepts_an_expired_certificate.md) | A reload accepted an expired certificate |
 | [reload_puts_an_empty_line_in_the_audit_log](reload_puts_an_empty_line_in_the_audit_log.md) | A SIGHUP put an empty line in the audit log |
 | [removed_mirror_keeps_rows_in_its_tides](removed_mirror_keeps_rows_in_its_tides.md) | A removed mirror kept rows in its tides |
 | [removed_token_goes_on_working](removed_token_goes_on_working.md) | A token that was removed went on working |
+| [repair_cannot_rebuild_a_tide_after_a_promotion](repair_cannot_rebuild_a_tide_after_a_promotion.md) | After a promotion, one lost tide cost all later writes |
+| [repair_changes_a_quorum_of_format_4](repair_changes_a_quorum_of_format_4.md) | `verify` called a sound quorum of format 4 emptied, and `repair` changed it |
 | [repair_drops_a_proposal_that_a_later_write_followed](repair_drops_a_proposal_that_a_later_write_followed.md) | `repair` dropped a delete or an add that a later write had followed |
 | [repair_drops_competing_conditional_writes](repair_drops_competing_conditional_writes.md) | `repair` dropped a conditional write whose row had another write |
 | [repair_drops_keyed_writes_of_lost_tides](repair_drops_keyed_writes_of_lost_tides.md) | `repair` dropped the keyed writes of lost tides |
@@ -372,36 +422,45 @@ script that first showed them on real processes. Such a script gives way to a re
 | [replica_starts_on_a_quorum_that_was_given_up](replica_starts_on_a_quorum_that_was_given_up.md) | A replica started on a quorum that was given up |
 | [replicas_credentials_can_destroy_the_database](replicas_credentials_can_destroy_the_database.md) | A replica's credentials can destroy the database |
 | [replicas_outbid_each_other_in_turn](replicas_outbid_each_other_in_turn.md) | While one place took no writes, a quorum's replicas outbid each other in turn |
+| [replicas_rows_are_readable_by_every_user](replicas_rows_are_readable_by_every_user.md) | Every local user could read a replica's rows |
 | [rescue_by_scan_fails_at_large_row](rescue_by_scan_fails_at_large_row.md) | The runbook's rescue from a replica failed at a large row |
+| [rescue_of_a_large_row_drops_its_ranks](rescue_of_a_large_row_drops_its_ranks.md) | The rescue of a large row dropped its ranks |
 | [resend_from_another_client_is_refused](resend_from_another_client_is_refused.md) | A write that was resent from another language got `key_reused` |
+| [resend_with_other_escapes_is_called_reused](resend_with_other_escapes_is_called_reused.md) | A saved write was called `key_reused` when another library encoded it |
 | [resent_key_is_called_misdated](resent_key_is_called_misdated.md) | A resent write was refused as misdated after an outage |
 | [restart_forgets_own_writes](restart_forgets_own_writes.md) | A restarted replica answered without a write that it had saved and shown |
 | [restarts_keep_dead_values](restarts_keep_dead_values.md) | Unset values stayed in the snapshot while the compactor was restarted now and then |
+| [restore_log_drops_a_write_beside_a_delete](restore_log_drops_a_write_beside_a_delete.md) | `repair --restore-log` destroyed a saved write, and said that it was restored |
+| [restore_log_fails_after_unrelated_deletes](restore_log_fails_after_unrelated_deletes.md) | `repair --restore-log` always failed after 300 deletes of other rows |
+| [restore_plan_keeps_an_erased_key](restore_plan_keeps_an_erased_key.md) | In a restored database, an erased row's key stayed for ever |
 | [restore_reports_a_version_it_did_not_restore](restore_reports_a_version_it_did_not_restore.md) | `restore` reported a version that it had not restored |
 | [restore_runs_kept_mirrors_ahead](restore_runs_kept_mirrors_ahead.md) | Random runs restored a home, and left its mirrors ahead |
 | [restored_database_denies_its_history](restored_database_denies_its_history.md) | A restored database denied its first moments |
 | [restored_home_ignores_receipt](restored_home_ignores_receipt.md) | A key with a home counted twice after a restore |
 | [restored_receipts_expire_before_replay](restored_receipts_expire_before_replay.md) | Replaying a queue after a restore counted a write twice |
+| [restored_value_beats_later_writes_of_its_rank](restored_value_beats_later_writes_of_its_rank.md) | After `restore`, a saved write lost to the restored value of its rank |
 | [restored_write_calls_its_resend_reused](restored_write_calls_its_resend_reused.md) | A restored write's resend got `key_reused` |
 | [resumed_watch_leaves_session_behind](resumed_watch_leaves_session_behind.md) | A read after a resumed watch could be older than the bookmark |
 | [resumed_watch_never_moves](resumed_watch_never_moves.md) | A watch that resumed from far back never moved |
 | [resumed_watch_on_long_keys_passes_memory](resumed_watch_on_long_keys_passes_memory.md) | Resumed watches of long keys took a replica far past its memory |
 | [resync_raises_a_waiting_write](resync_raises_a_waiting_write.md) | A write that waited through a resync beat later writes |
 | [resync_refuses_waiting_write](resync_refuses_waiting_write.md) | After a lost tide, a healthy replica refused a write that was waiting |
+| [retried_delete_shuts_out_writes_with_if_exists](retried_delete_shuts_out_writes_with_if_exists.md) | No write with `if_exists` was saved while a checked delete was retried |
+| [returning_replica_saves_into_an_emptied_place](returning_replica_saves_into_an_emptied_place.md) | A replica whose log had ended saved writes into an emptied place, and they were lost |
 | [returning_replica_stays_in_the_old_list](returning_replica_stays_in_the_old_list.md) | A replica that had missed a replacement never took writes again |
 | [returning_replica_takes_old_tides_for_new](returning_replica_takes_old_tides_for_new.md) | A returning replica took old tides for new |
 | [revert_brings_back_row_erased_meanwhile](revert_brings_back_row_erased_meanwhile.md) | A revert brought back a row that was erased while it ran |
-| [revert_leaves_a_new_counter_at_zero](revert_leaves_a_new_counter_at_zero.md) | `revert` set a counter that did not exist to 0 |
 | [revert_deletes_a_row_written_after_it_began](revert_deletes_a_row_written_after_it_began.md) | `revert --delete-new` erased writes that came after it began |
+| [revert_gives_up_on_a_counter_that_became_a_register](revert_gives_up_on_a_counter_that_became_a_register.md) | `revert` called a row busy whose counter had become a register |
 | [revert_leaves_a_new_counter_at_zero](revert_leaves_a_new_counter_at_zero.md) | `revert` sets a counter that did not exist to 0 (open) |
 | [revert_puts_back_a_passed_deadline](revert_puts_back_a_passed_deadline.md) | A revert had live rows deleted by an old deadline |
 | [revert_puts_back_part_of_a_large_row](revert_puts_back_part_of_a_large_row.md) | A revert put back part of a large row |
 | [revert_skips_a_row_deleted_before_the_snapshot](revert_skips_a_row_deleted_before_the_snapshot.md) | `revert` skipped a row that was deleted before its snapshot |
-| [returning_replica_saves_into_an_emptied_place](returning_replica_saves_into_an_emptied_place.md) | A replica whose log had ended saved writes into an emptied place, and they were lost |
 | [revert_takes_an_emptied_row_for_a_deleted_one](revert_takes_an_emptied_row_for_a_deleted_one.md) | A revert took an emptied row for a deleted one |
 | [revert_without_history_brings_back_erased_fields](revert_without_history_brings_back_erased_fields.md) | Without the tides, a revert brought back erased fields |
 | [rival_leaves_copy_damaged](rival_leaves_copy_damaged.md) | A tide's copy could stay damaged after its slot was won |
 | [rival_seals_raise_alarm](rival_seals_raise_alarm.md) | A move to a quorum raised a false alarm about a lost tide |
+| [rollback_between_epochs_leaves_no_trace](rollback_between_epochs_leaves_no_trace.md) | A rollback of 14 s left no trace after a compactor's crash, and a write was lost |
 | [rollback_check_passes_on_damaged_answers](rollback_check_passes_on_damaged_answers.md) | The check for a rollback passed after two damaged answers |
 | [rollback_loses_later_writes_late](rollback_loses_later_writes_late.md) | A swap of the manifest from before a rollback replaced the new history |
 | [rollback_under_running_processes_is_silent](rollback_under_running_processes_is_silent.md) | After a rollback, processes went on saving, or stopped without saying what was lost |
@@ -416,11 +475,13 @@ script that first showed them on real processes. Such a script gives way to a re
 | [rust_client_retries_431](rust_client_retries_431.md) | The Rust client retried a request that was too long, and moved other sessions |
 | [rust_query_sends_nan_as_null](rust_query_sends_nan_as_null.md) | A Rust `Query` sent NaN and infinity as `null` |
 | [s3_rounds_date_up](s3_rounds_date_up.md) | With right clocks, the earlier write won on a store that rounds `Date` up |
+| [sale_is_called_contended_when_its_log_ends](sale_is_called_contended_when_its_log_ends.md) | A sale got `contended`, although no write conflicted with it |
 | [salvage_ignores_better_twin](salvage_ignores_better_twin.md) | `export --skip-corrupt` gave up rows that the twin still had |
 | [saved_write_is_called_refused_after_a_new_token](saved_write_is_called_refused_after_a_new_token.md) | A saved write was called refused after its token was replaced |
 | [scan_ends_silently_after_a_failure](scan_ends_silently_after_a_failure.md) | A scan seemed complete when it was used again after a failure |
 | [scan_hides_that_it_is_stale](scan_hides_that_it_is_stale.md) | The libraries' `scan` and `query` gave stale rows with no mark or version |
 | [seal_in_copy_doubles_the_wait](seal_in_copy_doubles_the_wait.md) | A standby that died between its seal's two PUTs doubled the wait for a gatherer |
+| [seal_in_one_place_keeps_answers_fresh](seal_in_one_place_keeps_answers_fresh.md) | A quorum's answers lacked saved writes and were not `stale`, after a seal in one bucket |
 | [sealed_replica_forgets_own_writes](sealed_replica_forgets_own_writes.md) | A replica stopped showing writes that it had saved and shown |
 | [seaweedfs_ports_are_taken](seaweedfs_ports_are_taken.md) | SeaweedFS sometimes could not start in the tests |
 | [second_cut_finds_no_copy](second_cut_finds_no_copy.md) | A replica that held every row lost that when its link returned briefly |
@@ -434,23 +495,32 @@ script that first showed them on real processes. Such a script gives way to a re
 | [shared_download_hangs_a_reader](shared_download_hangs_a_reader.md) | A shared download hung the reader of a log |
 | [shared_downloads_were_not_replayable](shared_downloads_were_not_replayable.md) | A seed did not fix a simulation with shared downloads |
 | [shell_names_wrong_home](shell_names_wrong_home.md) | Behind a load balancer, most writes of the shell waited 3 s |
+| [shell_query_from_a_number_takes_all_text_silently](shell_query_from_a_number_takes_all_text_silently.md) | `query --from 2000` took in all text, with no warning |
+| [shell_refuses_negative_numbers_with_a_signed_exponent](shell_refuses_negative_numbers_with_a_signed_exponent.md) | The shell refused `-1e-05` as a value |
 | [shell_saves_json_as_string](shell_saves_json_as_string.md) | `tidemark set` saved one kind of JSON object as a string |
 | [shell_says_refused_for_a_saved_write](shell_says_refused_for_a_saved_write.md) | `tidemark incr` said "refused" for a saved write |
+| [short_downloads_raise_a_false_alarm](short_downloads_raise_a_false_alarm.md) | Two downloads that ended early raised a false alarm |
 | [short_push_gap_outruns_gatherer](short_push_gap_outruns_gatherer.md) | A short push gap filled a log faster than the gatherer read it |
 | [short_rollback_is_overlooked](short_rollback_is_overlooked.md) | Running processes went on after a rollback of 2 s |
 | [short_rollback_of_retired_log_is_overlooked](short_rollback_of_retired_log_is_overlooked.md) | A short rollback was overlooked if the replica that wrote in it had shut down |
 | [short_terms_hold_expiry_back](short_terms_hold_expiry_back.md) | Many short terms held expiry back |
+| [short_timeout_is_blamed_on_the_audit_log](short_timeout_is_blamed_on_the_audit_log.md) | A write's short timeout was blamed on the audit log |
+| [short_token_is_accepted](short_token_is_accepted.md) | A token of four letters was accepted |
 | [sick_compactors_shut_out_replicas](sick_compactors_shut_out_replicas.md) | Two compactors that could not store a large tide kept the healthy replicas out |
 | [sick_connections_are_kept](sick_connections_are_kept.md) | A replica stayed cut off after the store's endpoint had moved |
 | [silence_begins_before_last_tide](silence_begins_before_last_tide.md) | A standby that had just caught up replaced a live gatherer |
 | [silent_flood_closes_sent_requests](silent_flood_closes_sent_requests.md) | Silent connections closed a token holder's, although its request had arrived |
+| [slow_bucket_gets_healthy_ones_replaced](slow_bucket_gets_healthy_ones_replaced.md) | Beside a slow bucket, the compactor called two healthy ones rolled back |
+| [slow_bucket_is_left_out_early](slow_bucket_is_left_out_early.md) | A log was retired without two saved writes, which only a slow bucket had |
 | [slow_credentials_never_start](slow_credentials_never_start.md) | A replica never started if its credentials took 5 s |
+| [slow_delete_lets_a_delayed_write_revive_the_row](slow_delete_lets_a_delayed_write_revive_the_row.md) | A late write brought a row back after a slow delete |
 | [slow_download_finds_no_copy](slow_download_finds_no_copy.md) | Open: a replica that holds all gives up its copy if the new snapshot comes slowly |
 | [slow_download_is_taken_for_silence](slow_download_is_taken_for_silence.md) | A quorum sealed a log while a place was still sending its last segment |
 | [slow_download_makes_a_place_seem_down](slow_download_makes_a_place_seem_down.md) | A quorum ends a log without a saved write, while its last holder is sending it slowly |
 | [slow_fold_refuses_writes](slow_fold_refuses_writes.md) | A replica refused writes while it waited for its own disk |
 | [slow_handover](slow_handover.md) | A handover left nobody gathering for two to four seconds |
 | [slow_holder_loses_saved_write](slow_holder_loses_saved_write.md) | A quorum lost a saved write to one lost object and a slow place |
+| [slow_huge_answer_outlasts_anothers_timeout](slow_huge_answer_outlasts_anothers_timeout.md) | One slow reader delayed other tokens' huge answers past their timeout |
 | [slow_links_leave_a_region_far_behind](slow_links_leave_a_region_far_behind.md) | Slow links left a quorum's region far behind |
 | [slow_listener_stops_resumed_watches](slow_listener_stops_resumed_watches.md) | One slow listener stopped the other resumed watches |
 | [slow_listing_costs_local_snapshot](slow_listing_costs_local_snapshot.md) | A slow listing or write of the disk failed every read |
@@ -463,6 +533,8 @@ script that first showed them on real processes. Such a script gives way to a re
 | [slow_replica_slows_the_uptime](slow_replica_slows_the_uptime.md) | A replica with a slow wall clock made the uptime run slow for good |
 | [slow_store_gets_many_connections](slow_store_gets_many_connections.md) | A slow store got hundreds of new connections from each replica |
 | [slow_store_turns_into_takeovers](slow_store_turns_into_takeovers.md) | A store that was slow for all got more requests, and one gatherer replaced another |
+| [slow_uploads_keep_old_answers_fresh](slow_uploads_keep_old_answers_fresh.md) | Answers were called fresh while the uploads of tides were slow |
+| [slower_store_keeps_long_gaps](slower_store_keeps_long_gaps.md) | A store that had only turned slower kept the gaps long for over five seconds |
 | [slowest_clock_is_ahead](slowest_clock_is_ahead.md) | The time by which rows and keys expire was later than the one clock that should have held it back |
 | [slowly_emptied_place_counts_as_filled](slowly_emptied_place_counts_as_filled.md) | A place that was emptied key by key cost a saved write |
 | [small_batch_is_called_too_large](small_batch_is_called_too_large.md) | A batch read of 3.6 MB was called too large |
@@ -484,8 +556,8 @@ script that first showed them on real processes. Such a script gives way to a re
 | [standby_misses_first_heartbeat](standby_misses_first_heartbeat.md) | A standby replaced a live gatherer that was sending heartbeats |
 | [standby_prepares_again_during_a_download](standby_prepares_again_during_a_download.md) | A standby's preparations kept it from downloading the next tide |
 | [standby_swaps_old_manifest](standby_swaps_old_manifest.md) | A process that never read the newer manifest went on with an old one |
-| [start_misses_a_silent_promoted_mirror](start_misses_a_silent_promoted_mirror.md) | A server started on the old home while the promoted mirror was silent or denied access |
 | [start_misses_a_promoted_mirror_without_a_manifest](start_misses_a_promoted_mirror_without_a_manifest.md) | A start missed a promoted mirror that had lost its manifest |
+| [start_misses_a_silent_promoted_mirror](start_misses_a_silent_promoted_mirror.md) | A server started on the old home while the promoted mirror was silent or denied access |
 | [start_without_compactor_is_slow](start_without_compactor_is_slow.md) | With no compactor, a new replica took ever longer to start |
 | [status_hangs_in_a_quorum](status_hangs_in_a_quorum.md) | `status` hung in a quorum |
 | [steady_listener_never_gets_ahead](steady_listener_never_gets_ahead.md) | A slow listener got the same rows for ever |
@@ -506,6 +578,8 @@ script that first showed them on real processes. Such a script gives way to a re
 | [stream_tables_exhaust_memory](stream_tables_exhaust_memory.md) | A read token made a replica take more memory than its limits allow |
 | [strong_read_misses_behind_long_hole](strong_read_misses_behind_long_hole.md) | A strong read missed the saved writes behind several lost segments |
 | [strong_read_misses_behind_lost_segment](strong_read_misses_behind_lost_segment.md) | A strong read missed the saved writes behind a lost segment |
+| [sum_is_too_large_because_of_removed_numbers](sum_is_too_large_because_of_removed_numbers.md) | A sum was `too_large` because of numbers that were gone, and that answer had no session |
+| [sum_that_is_too_large_has_no_session](sum_that_is_too_large_has_no_session.md) | A session went backward after a sum that was too large |
 | [suspend_that_stops_both_clocks](suspend_that_stops_both_clocks.md) | A suspend went unnoticed if it stopped the wall clock too |
 | [suspended_replica_keeps_expired_token](suspended_replica_keeps_expired_token.md) | After a suspend, a replica kept its expired token for up to 55 minutes |
 | [suspended_replica_says_fresh](suspended_replica_says_fresh.md) | After its machine was suspended, a replica called old data fresh |
@@ -517,11 +591,13 @@ script that first showed them on real processes. Such a script gives way to a re
 | [takeover_has_needless_round_trips](takeover_has_needless_round_trips.md) | Two needless round trips could delay a write during a takeover |
 | [takeover_hides_the_shortcut](takeover_hides_the_shortcut.md) | After a takeover, a replica that was behind never moved to the snapshot |
 | [takeover_is_reported_as_contention](takeover_is_reported_as_contention.md) | A takeover was reported as contention |
+| [takeover_leaves_out_a_slow_bucket](takeover_leaves_out_a_slow_bucket.md) | A takeover left out a slow bucket, and two clients won one lock |
 | [takeover_refuses_keyed_write](takeover_refuses_keyed_write.md) | During a takeover, a healthy replica refused keyed writes with `not_ready` |
 | [takeover_takes_old_swap_for_its_own](takeover_takes_old_swap_for_its_own.md) | A takeover took duplicates of old swaps for a change of the manifest |
 | [takeovers_collide_after_a_place_forgot](takeovers_collide_after_a_place_forgot.md) | A quorum takes writes again too late, after one place forgot while another was down |
 | [takeovers_in_a_row_refuse_writes](takeovers_in_a_row_refuse_writes.md) | Healthy replicas refused writes during a series of takeovers |
 | [takeovers_overload_the_store](takeovers_overload_the_store.md) | A storm of takeovers stopped all tides |
+| [telephone_numbers_lose_their_plus](telephone_numbers_lose_their_plus.md) | A CSV column of telephone numbers lost its plus signs |
 | [text_with_a_comma_gets_decimals_refused](text_with_a_comma_gets_decimals_refused.md) | A text with a comma got a file's decimals refused |
 | [thawed_compactor_stays_out](thawed_compactor_stays_out.md) | A compactor took its pause for a failure |
 | [thousands_point_beside_grouped_decimal_commas](thousands_point_beside_grouped_decimal_commas.md) | `1.250` was a fraction beside `1.234,50` |
@@ -542,18 +618,23 @@ script that first showed them on real processes. Such a script gives way to a re
 | [throttled_start_replays_too_many_tides](throttled_start_replays_too_many_tides.md) | Replicas that started together on a throttled store needed over 20 s |
 | [throttled_start_waits_for_a_tide](throttled_start_waits_for_a_tide.md) | A replica on a throttled store knew of a newer snapshot, and went on replaying |
 | [throttled_sweeper_falls_behind](throttled_sweeper_falls_behind.md) | While the store throttled, the bucket grew without bound |
+| [tide_from_before_a_restore_passes_unchanged_since](tide_from_before_a_restore_passes_unchanged_since.md) | After an import, a delete with `unchanged_since` erased a newer write |
 | [tide_that_only_a_twin_has](tide_that_only_a_twin_has.md) | A tide that only a twin had stopped a quorum |
 | [tide_without_copy_loses_keyed_write](tide_without_copy_loses_keyed_write.md) | A keyed write was answered from a tide that had no copy |
+| [tides_in_a_slow_bucket_are_read_one_by_one](tides_in_a_slow_bucket_are_read_one_by_one.md) | Nobody gathered while a slow bucket alone had the last tides |
 | [time_includes_a_later_expiry](time_includes_a_later_expiry.md) | `--at` a time lacked rows that expired up to a second later |
 | [time_notes_get_expire_refused](time_notes_get_expire_refused.md) | A gatherer's notes of the time got `expire` refused |
 | [tls_hellos_stop_writes](tls_hellos_stop_writes.md) | Repeating a TLS hello stopped a replica's writes |
 | [token_covers_later_delete](token_covers_later_delete.md) | A token seemed to cover a later delete while timestamps were ahead |
 | [token_file_is_misread](token_file_is_misread.md) | A token file was misread |
 | [token_of_short_lived_log_is_doubted](token_of_short_lived_log_is_doubted.md) | A waiting write saw later writes, after the replica of its token had stopped |
+| [two_copies_are_called_a_quorum_with_a_spare](two_copies_are_called_a_quorum_with_a_spare.md) | `places set` on two copies promised a spare bucket that was empty |
 | [two_half_cut_gatherers_delay_writes](two_half_cut_gatherers_delay_writes.md) | Two gatherers that are half cut off in a row delay writes by 11 to 15 s |
 | [two_items_share_one_joined_key](two_items_share_one_joined_key.md) | Two items got one joined key |
 | [two_reverts_correct_a_counter_twice](two_reverts_correct_a_counter_twice.md) | Two reverts corrected each counter twice |
+| [two_reverts_correct_a_large_rows_counter_twice](two_reverts_correct_a_large_rows_counter_twice.md) | Two reverts at once corrected the counter of a large row twice |
 | [typescript_row_has_fields_that_nobody_wrote](typescript_row_has_fields_that_nobody_wrote.md) | In TypeScript, every row seemed to have a field called `constructor` |
+| [unchanged_since_fails_for_a_row_that_did_not_change](unchanged_since_fails_for_a_row_that_did_not_change.md) | `unchanged_since` was false for a row that had not changed |
 | [unclosed_event_loops_leak_descriptors](unclosed_event_loops_leak_descriptors.md) | An `AsyncClient` kept every event loop that was never closed |
 | [undo_of_a_promotion_loses_writes](undo_of_a_promotion_loses_writes.md) | Undoing a promotion lost writes, and said that nothing was lost |
 | [uneven_latency_is_taken_for_a_queue](uneven_latency_is_taken_for_a_queue.md) | Uneven latency was taken for a queue |
@@ -567,6 +648,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [url_is_cut_at_hash](url_is_cut_at_hash.md) | A write to `s3://b/depot#2/trial` landed in `s3://b/depot#1/live` |
 | [usual_credentials_go_to_another_store](usual_credentials_go_to_another_store.md) | Another store was sent the home's session token |
 | [value_just_read_does_not_equal_itself](value_just_read_does_not_equal_itself.md) | The libraries changed values on their way in and out |
+| [value_that_is_written_back_changes](value_that_is_written_back_changes.md) | `equals` was false for a value that had just been read |
 | [values_that_are_not_rows_round_trip](values_that_are_not_rows_round_trip.md) | A property test of the tides' encoding failed now and then |
 | [verify_calls_a_mirror_another_database](verify_calls_a_mirror_another_database.md) | `verify` called a former mirror another database |
 | [verify_fails_after_repair](verify_fails_after_repair.md) | `verify` went on failing after `repair` had succeeded |
@@ -590,16 +672,20 @@ script that first showed them on real processes. Such a script gives way to a re
 | [watch_event_is_older_than_read](watch_event_is_older_than_read.md) | A watch showed a row as it was before the session's last read |
 | [watch_is_ahead_of_its_session](watch_is_ahead_of_its_session.md) | A watch showed a change that the same client's next read lacked |
 | [watch_is_reset_after_promotion](watch_is_reset_after_promotion.md) | A promotion dropped the kept tides |
+| [watch_names_rows_that_did_not_change](watch_names_rows_that_did_not_change.md) | A watch named a row that a lower rank had left as it was |
 | [watch_never_passes_slow_row](watch_never_passes_slow_row.md) | A watch never got past a row that took over 5 s to read |
+| [watch_never_reaches_the_healthy_replica](watch_never_reaches_the_healthy_replica.md) | A watch never moved to the only healthy replica |
 | [watch_outlasts_a_cut](watch_outlasts_a_cut.md) | A watch on a cut-off replica ended up to 2 s late |
 | [watch_token_revives_row](watch_token_revives_row.md) | A watch's token let a waiting write bring back a deleted row |
 | [watches_deadlock_on_memory](watches_deadlock_on_memory.md) | Watches took the memory that they were waiting for |
+| [watches_take_minutes_to_resume_with_history](watches_take_minutes_to_resume_with_history.md) | With `history`, hundreds of watches took minutes to resume |
 | [watching_session_outgrows_its_token](watching_session_outgrows_its_token.md) | The token of a session that only watched grew without end |
 | [whole_flood_closes_sent_requests](whole_flood_closes_sent_requests.md) | A flood of whole first messages closed a token holder's new connections |
 | [wiped_disk_is_never_refilled](wiped_disk_is_never_refilled.md) | A wiped disk was never refilled |
 | [write_is_told_saved_after_repair_before_a_gap](write_is_told_saved_after_repair_before_a_gap.md) | A write was called saved after `repair` had emptied its segment, if later writes were kept |
 | [write_is_told_saved_after_repair_emptied_it](write_is_told_saved_after_repair_emptied_it.md) | A write was called saved after `repair` had emptied its segment |
 | [write_is_told_saved_behind_damaged_carrier](write_is_told_saved_behind_damaged_carrier.md) | A write was called saved after `repair` had emptied its segment, if its carrier was damaged too |
+| [write_saved_after_a_seal_is_not_shown](write_saved_after_a_seal_is_not_shown.md) | A write that was saved after its log's seal was not seen by the next one |
 | [writer_closes_other_writers](writer_closes_other_writers.md) | Idle connections got another writer's connection closed |
 | [writes_are_saved_after_a_rollback](writes_are_saved_after_a_rollback.md) | Writes were reported as saved after a rollback |
 | [writes_to_another_field_starve_conditions](writes_to_another_field_starve_conditions.md) | Plain writes to one field starved the conditional writes to another |
