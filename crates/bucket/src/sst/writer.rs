@@ -255,9 +255,6 @@ impl SstWriter {
     /// Adds `row` in parts, whatever its size.
     pub fn push_split(&mut self, key: &[u8], row: Row) {
         let mut splitter = Splitter::new(row.tombstone(), self.options.part_size);
-        if let ObjectKey::Tide(..) = self.object {
-            splitter.measure = RowSize::in_tide;
-        }
         for element in row.into_elements() {
             if let Some(part) = splitter.push(element) {
                 self.append_part(key, part);

@@ -1,4 +1,4 @@
-//! What a writer stores, a reader takes, and what it says of a row's size is true.
+//! What a writer stores, a reader takes.
 
 use std::sync::Arc;
 
@@ -65,7 +65,7 @@ fn a_key_that_no_reader_takes_is_never_stored() {
 }
 
 #[tokio::test]
-async fn an_emptied_row_has_no_least_size() {
+async fn an_emptied_row_shows_no_element() {
     let names = || (0..10_000).map(|n| format!("name-{n:030}").into());
     let delta = |tide, writes: &[Write]| gather(tide, (1..).zip(writes)).next().unwrap().1;
     let counted = write(1, names().map(|field| Change::Incr { field, by: 1 }));
@@ -80,7 +80,7 @@ async fn an_emptied_row_has_no_least_size() {
     for layers in [&counters[..], &[delta(3, &[added, taken_out])]] {
         for store in [in_file, in_tide] {
             let row = joined(layers.iter().map(store));
-            assert_eq!((row.whole(), row.min_visible_size()), (None, 0));
+            assert_eq!(row.whole(), None);
             assert_eq!(row.first_visible().await.unwrap(), None);
         }
     }

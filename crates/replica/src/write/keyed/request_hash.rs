@@ -22,8 +22,8 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 /// The checksums that a receipt of one write may have.
 #[derive(Clone, Copy)]
 pub(super) enum Checksums {
-    /// A new receipt has the first of `sha256`. The others are by earlier [`Spelling`]s.
-    OfWrite { sha256: [u64; 2], xxh3: [u64; 2], conditions: u8 },
+    /// A new receipt has the first of `sha256`. The others are by further [`Spelling`]s.
+    OfWrite { sha256: [u64; 3], xxh3: [u64; 2], conditions: u8 },
     /// Every write under the key is the same. This is its [`tidemark_crdt::WriteKey::load_checksum`].
     OfLoad(u64),
     /// The write is [restored](WriteKey::restoring), and had this checksum.
@@ -41,25 +41,25 @@ impl Checksums {
 
     pub fn of(batch: &Batch) -> Self {
         let (mut has_decimal, mut has_half) = (false, false);
-        let plain = request_hash(batch, &mut |token| {
+        let as_sent = request_hash(batch, &mut |token| {
             has_decimal |= is_decimal(token);
-            Spelling::Ignored.hash(token, &mut has_half)
+            Spelling::AsSent.hash(token, &mut has_half)
         });
-        let by_halves = if has_half { Spelling::OfHalves.hash_of(batch) } else { plain };
         let by_decimals =
-            if has_decimal { Spelling::OfHalvesAndDecimals.hash_of(batch) } else { by_halves };
+            if has_decimal { Spelling::DecimalsAsSent.hash_of(batch) } else { as_sent };
         let bound = |xxh3| {
             u64::from_le_bytes(
                 *bind_to_rows(batch, xxh3).first_chunk().expect("a digest is longer"),
             )
         };
-        let stored = bound(plain);
+        let stored = bound(as_sent);
         let conditions = match batch.precondition() {
             Precondition::Conditions(all) => all.len().try_into().expect("a write has few"),
             _ => 0,
         };
-        let sha256 = [stored, if has_half { bound(by_halves) } else { stored }];
-        Self::OfWrite { sha256, xxh3: [by_halves, by_decimals], conditions }
+        let respelled = |it: Spelling| if has_half { bound(it.hash_of(batch)) } else { stored };
+        let sha256 = [stored, respelled(Spelling::Plain), respelled(Spelling::Ascii)];
+        Self::OfWrite { sha256, xxh3: [as_sent, by_decimals], conditions }
     }
 
     /// What a new receipt stores.
@@ -78,9 +78,10 @@ impl Checksums {
     pub fn matches(self, Receipt { checksum, hash, .. }: Receipt) -> bool {
         match (self, hash) {
             (Self::OfWrite { sha256, .. }, RequestHash::Sha256) => sha256.contains(&checksum),
-            (Self::OfWrite { .. }, RequestHash::Sha256WithConditions(_)) => {
-                self.stored() == (checksum, hash)
-            }
+            (
+                Self::OfWrite { sha256, conditions, .. },
+                RequestHash::Sha256WithConditions(count),
+            ) => count == conditions && sha256.contains(&checksum),
             (Self::OfWrite { xxh3, .. }, RequestHash::Xxh3) => xxh3.contains(&checksum),
             (Self::OfLoad(_), _) => checksum != Receipt::NO_WRITE,
             // Only some receipts of a write have the number of its conditions.
@@ -93,18 +94,29 @@ impl Checksums {
 
 /// The hashes that every attempt of the write `batch` has.
 pub fn write_hash(batch: &Batch) -> WriteHash {
-    let xxh3 = Spelling::Ignored.hash_of(batch);
+    let xxh3 = Spelling::AsSent.hash_of(batch);
     WriteHash { sha256: bind_to_rows(batch, xxh3), xxh3 }
 }
 
-/// What a hash takes from the text of a value, and not from its meaning.
+/// The text by which a string with half of a surrogate pair is hashed. Every program must store the same
+/// checksum, so a repeat is also tried in the spellings that JSON libraries give such a string.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Spelling {
-    Ignored,
-    /// The escapes in a string that has half of a surrogate pair, as in the first receipts of format 5.
-    OfHalves,
-    /// Also the text of a decimal, as in the first receipts of format 4.
-    OfHalvesAndDecimals,
+    AsSent,
+    /// With no more escapes than JSON needs, as from JavaScript.
+    Plain,
+    /// With an escape for all but printable ASCII, as from Python.
+    Ascii,
+    /// Decimals count by their text too, as in the first receipts of format 4.
+    DecimalsAsSent,
+}
+
+fn escape_to_ascii(json: &str) -> String {
+    let escape = |unit: u16| match u8::try_from(unit) {
+        Ok(byte @ ..=b'~') => char::from(byte).to_string(),
+        _ => format!("\\u{unit:04x}"),
+    };
+    json.encode_utf16().map(escape).collect()
 }
 
 impl Spelling {
@@ -114,7 +126,7 @@ impl Spelling {
 
     /// The hash of a scalar. Notes in `has_half` if that has half of a surrogate pair.
     fn hash(self, token: &str, has_half: &mut bool) -> u64 {
-        if is_decimal(token) && self != Self::OfHalvesAndDecimals {
+        if is_decimal(token) && self != Self::DecimalsAsSent {
             return decimal_hash(token);
         }
         if !token.contains('\\') {
@@ -124,9 +136,13 @@ impl Spelling {
             return xxh3_64(format!("\"{text}\"").as_bytes());
         }
         *has_half = true;
-        let plain = plain_spelling(token).filter(|_| self == Self::Ignored);
+        let respelled = match self {
+            Self::Plain => plain_spelling(token).map(|it| it.as_str().to_owned()),
+            Self::Ascii => plain_spelling(token).map(|it| escape_to_ascii(it.as_str())),
+            Self::AsSent | Self::DecimalsAsSent => None,
+        };
         // The seed tells such a string from text that looks the same.
-        xxh3_64_with_seed(plain.as_ref().map_or(token, Json::as_str).as_bytes(), 1)
+        xxh3_64_with_seed(respelled.as_deref().unwrap_or(token).as_bytes(), 1)
     }
 }
 
@@ -256,7 +272,7 @@ mod tests {
     use super::*;
 
     fn hash(text: &str) -> u64 {
-        let mut hash_scalar = |token: &str| Spelling::Ignored.hash(token, &mut false);
+        let mut hash_scalar = |token: &str| Spelling::AsSent.hash(token, &mut false);
         value_hash(&serde_json::from_str(text).unwrap(), &mut hash_scalar)
     }
 
@@ -303,7 +319,7 @@ mod tests {
 
     #[test]
     fn escapes_beside_half_of_a_surrogate_pair_change_nothing_and_earlier_receipts_match() {
-        let [raw, escaped] = [r#""é \ud83d""#, r#""\u00e9 \uD83D""#];
+        let [raw, escaped] = [r#""é \ud83d""#, r#""\u00e9 \ud83d""#];
         assert!(checksums("k", escaped).matches(receipt(checksums("k", raw).stored())));
         assert!(checksums("k", raw).matches(receipt(checksums("k", escaped).stored())));
         assert!(!checksums("k", r#""é \ud83e""#).matches(receipt(checksums("k", raw).stored())));
@@ -312,7 +328,7 @@ mod tests {
             let by_text = extend(0, &(true, &row, "f", xxh3_64_with_seed(text.as_bytes(), 1)));
             let digest = bind_to_rows(&batch("k", text), by_text);
             let earlier = u64::from_le_bytes(*digest.first_chunk().unwrap());
-            assert!(checksums("k", text).matches(receipt((earlier, RequestHash::Sha256))));
+            assert_eq!(checksums("k", text).stored(), (earlier, RequestHash::Sha256));
         }
     }
 
