@@ -34,18 +34,8 @@ struct Sending {
     term: Nonce,
     /// By the gatherer's timer.
     sent: Duration,
-    /// By this one.
-    date: Date,
-}
-
-#[derive(Clone, Copy)]
-enum Date {
-    /// The term has just begun, and its uploads may take any time.
-    Unknown,
-    /// The replica has just begun, and goes by the arrival of its first tide.
-    Assumed(Instant),
-    /// An acknowledged tide has related the two timers.
-    Known(Instant),
+    /// By this one. It is unknown while a term has only just begun, since its uploads may take any time.
+    date: Option<Instant>,
 }
 
 /// Relates the gatherer's timer to this one.
@@ -87,37 +77,26 @@ impl Gathering {
         let later = |at: Instant, by: Duration| at + by.min(now - at);
         let date = match self.last_sent {
             Some(before) if before.term == header.term => {
-                let since = sent - before.sent;
-                let proof = self.unacknowledged.take_if(|it| it.tide <= header.acknowledged);
-                let carried = |at| later(at, since);
-                match (before.date, proof) {
+                let carried = before.date.map(|at| later(at, sent - before.sent));
+                match self.unacknowledged.take_if(|it| it.tide <= header.acknowledged) {
                     // The date so far may rest on the arrivals of a backlog, whose uploads were slow too.
-                    (_, Some(proof)) if proof.was_slow(header, sent, timing) => {
-                        Date::Known(proof.at)
+                    Some(proof) if proof.was_slow(header, sent, timing) => Some(proof.at),
+                    Some(proof) => {
+                        let wait = HEARTBEAT_TIDE_INTERVAL.min(sent - proof.sent);
+                        carried.max(Some(later(proof.at, wait)))
                     }
-                    (date, Some(proof)) => {
-                        let proved =
-                            later(proof.at, (sent - proof.sent).min(HEARTBEAT_TIDE_INTERVAL));
-                        let known = if let Date::Known(at) = date { carried(at) } else { proved };
-                        Date::Known(known.max(proved))
-                    }
-                    (Date::Known(at), None) => Date::Known(carried(at)),
-                    (Date::Assumed(at), None) => Date::Assumed(carried(at)),
-                    (Date::Unknown, None) => Date::Unknown,
+                    None => carried,
                 }
             }
-            None if !is_catching_up(header) => {
-                at = at.max(self.last_at);
-                Date::Assumed(at)
-            }
-            _ => {
+            before => {
                 (self.unacknowledged, at) = (None, at.max(self.last_at));
-                Date::Unknown
+                // A replica that has just started goes by the arrival of its first tide.
+                (before.is_none() && !is_catching_up(header)).then_some(at)
             }
         };
         self.last_sent = Some(Sending { term: header.term, sent, date });
         self.unacknowledged.get_or_insert(Arrival { tide: header.tide, sent, at });
-        if let (Date::Assumed(at) | Date::Known(at), false) = (date, is_catching_up(header)) {
+        if let Some(at) = date.filter(|_| !is_catching_up(header)) {
             self.last_at = at;
             self.unread = Duration::from_millis(announcements.unread_ms.into());
         }
@@ -127,8 +106,7 @@ impl Gathering {
     pub fn move_back(&mut self, missed: Duration) {
         let move_back = |at: &mut Instant| *at = at.checked_sub(missed).unwrap_or(*at);
         move_back(&mut self.last_at);
-        if let Some(Sending { date: Date::Assumed(at) | Date::Known(at), .. }) = &mut self.last_sent
-        {
+        if let Some(Sending { date: Some(at), .. }) = &mut self.last_sent {
             move_back(at);
         }
         self.unacknowledged = None;
