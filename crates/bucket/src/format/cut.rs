@@ -24,7 +24,7 @@ use crate::{Error, ObjectKey, Result};
 /// The segments that go into one tide.
 #[derive(Default)]
 pub struct Intake {
-    /// Their writes, in any order of the logs until they are [sorted](Self::sort).
+    /// Their writes, in any order of the logs until they are sorted.
     writes: Vec<(Dot, Arc<Write>)>,
     /// The segments, without their writes.
     segments: Vec<(LogId, Segment)>,

@@ -20,7 +20,7 @@ pub enum Purpose {
     Glance,
     /// It cannot wait for a slow place, and a later request will hear that. Any silent one is left out.
     Observe,
-    /// It acts on the absence. Only a place that is [down](super::outage) is left out, since a slow one may have what
+    /// It acts on the absence. Only a place that is down (rule Q2d) is left out, since a slow one may have what
     /// another has forgotten without a trace.
     Decide,
     /// It also ends the log or term of this writer, which is first fenced in the other places.
