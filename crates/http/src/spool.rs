@@ -8,17 +8,19 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use http_body_util::BodyExt;
+use parking_lot::Mutex;
 use tokio::sync::OwnedMutexGuard;
 use tokio::task::spawn_blocking;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::unsent::EXHAUSTED_TIMEOUT;
 use super::{Body, Budget, Permit, Problem, TokenUsage};
 
 /// However small the budget for answers is, a smaller answer is read soon enough.
@@ -43,6 +45,36 @@ struct SpoolFile {
     _room: Permit,
 }
 
+/// One token's use of the spool. It has one answer there at a time.
+#[derive(Default)]
+pub(super) struct SpoolTurn {
+    turn: Arc<tokio::sync::Mutex<()>>,
+    holder: Mutex<Weak<Spooled>>,
+}
+
+/// An answer on the disk.
+struct Spooled {
+    since: Instant,
+    /// The token's next answer takes these from a client that has had its time.
+    held: Mutex<Option<(Arc<SpoolFile>, OwnedMutexGuard<()>)>>,
+}
+
+impl SpoolTurn {
+    async fn take(&self) -> Option<OwnedMutexGuard<()>> {
+        let holder = self.holder.lock().upgrade();
+        if let Some(late) = holder.filter(|it| it.since.elapsed() >= EXHAUSTED_TIMEOUT) {
+            late.held.lock().take();
+        }
+        timeout(WAIT_TIMEOUT, self.turn.clone().lock_owned()).await.ok()
+    }
+
+    fn hold(&self, file: Arc<SpoolFile>, turn: OwnedMutexGuard<()>) -> Arc<Spooled> {
+        let spooled = Arc::new(Spooled { since: Instant::now(), held: Some((file, turn)).into() });
+        *self.holder.lock() = Arc::downgrade(&spooled);
+        spooled
+    }
+}
+
 /// A part of a [`SpoolFile`].
 struct Block {
     offset: u64,
@@ -64,12 +96,13 @@ impl Spool {
     }
 
     /// The same bytes as `body`, with as few as possible in memory. Fails while the client of the token's
-    /// last such answer is still reading it.
+    /// last such answer is still reading it, and has time left.
     pub async fn store(&self, body: Body, token: &TokenUsage) -> Result<Body, Problem> {
-        let turn = timeout(WAIT_TIMEOUT, token.spool_turn().lock_owned()).await;
-        let turn = turn.map_err(|_| Problem::too_many("huge answers of this token are unread"))?;
+        let turn = token.spool_turn().take().await;
+        let turn =
+            turn.ok_or_else(|| Problem::too_many("huge answers of this token are unread"))?;
         let Some(file) = self.create(body.whole_length()).await else { return Ok(body) };
-        Ok(copy_to(file, body, turn).await)
+        Ok(copy_to(file.clone(), body, token.spool_turn().hold(file, turn)).await)
     }
 
     async fn create(&self, size: usize) -> Option<Arc<SpoolFile>> {
@@ -106,8 +139,8 @@ async fn read(spool: Arc<SpoolFile>, block: Block) -> Option<Bytes> {
     bytes
 }
 
-/// Moves `body` to `file`, up to the first write that fails. The new body holds the token's `turn`.
-async fn copy_to(file: Arc<SpoolFile>, body: Body, turn: OwnedMutexGuard<()>) -> Body {
+/// Moves `body` to `file`, up to the first write that fails. The new body reads it through `spooled`.
+async fn copy_to(file: Arc<SpoolFile>, body: Body, spooled: Arc<Spooled>) -> Body {
     let size = body.whole_length();
     let mut chunks = body.into_data_stream().map(|Ok(chunk)| chunk);
     let (mut blocks, mut chunk, mut unstored) = (Vec::new(), Bytes::new(), None);
@@ -128,10 +161,13 @@ async fn copy_to(file: Arc<SpoolFile>, body: Body, turn: OwnedMutexGuard<()>) ->
         };
         blocks.push(written);
     }
-    let stored = stream::iter(blocks).then(move |block| read(file.clone(), block));
+    let stored = stream::iter(blocks).then(move |block| {
+        let file = spooled.held.lock().as_ref().map(|(file, _)| file.clone());
+        async move { read(file?, block).await }
+    });
     let all = stored.chain(stream::iter(unstored).flatten().map(Some));
     // This ends at the first block that cannot be read.
-    Body::sized_stream(all.scan(turn, |_, chunk| async { chunk }), size)
+    Body::sized_stream(all.scan((), |_, chunk| async { chunk }), size)
 }
 
 #[cfg(test)]
@@ -153,6 +189,11 @@ mod tests {
         Body::from_chunks(chunks.into_iter(), SIZE - 3, last)
     }
 
+    async fn held(file: &Arc<SpoolFile>) -> Arc<Spooled> {
+        let token = SpoolTurn::default();
+        token.hold(file.clone(), token.take().await.unwrap())
+    }
+
     async fn bytes_of(body: Body) -> Bytes {
         body.collect().await.unwrap().to_bytes()
     }
@@ -172,6 +213,18 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_client_that_has_had_its_time_gives_way_to_its_tokens_next_answer() {
+        let (folder, memory) = (tempfile::tempdir().unwrap(), Budget::new(1));
+        let (spool, token) = (Spool::new(folder.path().into(), 64 << 20), TokenUsage::default());
+        let unread = spool.store(answer(&memory), &token).await.unwrap();
+        tokio::time::pause();
+        tokio::time::advance(EXHAUSTED_TIMEOUT).await;
+        tokio::time::resume();
+        assert!(bytes_of(spool.store(answer(&memory), &token).await.unwrap()).await == text());
+        assert_eq!((spool.disk.used(), bytes_of(unread).await.len()), (0, 0));
+    }
+
+    #[tokio::test]
     async fn an_answer_that_the_disk_does_not_take_is_sent_from_memory() {
         let (spool, memory) = (Spool::new("/no/such/folder".into(), 64 << 20), Budget::new(1));
         let body = spool.store(answer(&memory), &TokenUsage::default()).await.unwrap();
@@ -180,16 +233,16 @@ mod tests {
 
         let read_only = File::open(tempfile::NamedTempFile::new().unwrap()).unwrap();
         let file = Arc::new(SpoolFile { file: read_only, _room: spool.disk.empty() });
-        let turn = TokenUsage::default().spool_turn().lock_owned().await;
-        assert!(bytes_of(copy_to(file, answer(&memory), turn).await).await == text());
+        let spooled = held(&file).await;
+        assert!(bytes_of(copy_to(file, answer(&memory), spooled).await).await == text());
     }
 
     #[tokio::test]
     async fn an_answer_ends_before_a_damaged_block() {
         let (folder, memory) = (tempfile::tempdir().unwrap(), Budget::new(1));
         let file = Spool::new(folder.path().into(), 64 << 20).create(SIZE).await.unwrap();
-        let turn = TokenUsage::default().spool_turn().lock_owned().await;
-        let body = copy_to(file.clone(), answer(&memory), turn).await;
+        let spooled = held(&file).await;
+        let body = copy_to(file.clone(), answer(&memory), spooled).await;
         file.file.write_all_at(b"damage", 2 * BLOCK_SIZE as u64 + 5).unwrap();
         assert!(bytes_of(body).await == text().slice(..2 * BLOCK_SIZE));
     }

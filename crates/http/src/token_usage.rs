@@ -3,8 +3,7 @@
 use std::sync::atomic::AtomicUsize;
 use std::sync::{Arc, OnceLock};
 
-use tokio::sync::Mutex;
-
+use super::spool::SpoolTurn;
 use super::{Budget, Permit};
 
 /// What counts as few is the limit divided by this.
@@ -20,7 +19,7 @@ pub struct TokenUsage {
     request_bytes: Arc<AtomicUsize>,
     audit_bytes: Arc<AtomicUsize>,
     streams: Arc<AtomicUsize>,
-    spool_turn: Arc<Mutex<()>>,
+    spool_turn: Arc<SpoolTurn>,
 }
 
 impl TokenUsage {
@@ -34,9 +33,8 @@ impl TokenUsage {
         budget.share_for(&self.audit_bytes, 4)
     }
 
-    /// Held by the token's one answer that may be on the disk.
-    pub(super) fn spool_turn(&self) -> Arc<Mutex<()>> {
-        self.spool_turn.clone()
+    pub(super) fn spool_turn(&self) -> &SpoolTurn {
+        &self.spool_turn
     }
 
     pub(super) fn share_of_streams(&self, budget: &Budget) -> Budget {

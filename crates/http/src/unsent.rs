@@ -17,7 +17,7 @@ const TINY_SIZE: usize = 32 << 10;
 /// Answers up to this size are the ones that may use the memory kept for small requests.
 const SMALL_SIZE: usize = 1 << 20;
 /// The time to read what is buffered, while requests get 429 for lack of memory.
-const EXHAUSTED_TIMEOUT: Duration = Duration::from_secs(10);
+pub(super) const EXHAUSTED_TIMEOUT: Duration = Duration::from_secs(10);
 /// The time to read a small answer, while the memory for those is running out. It is less than the
 /// second for which another request waits for that memory.
 const SMALL_ANSWER_TIMEOUT: Duration = Duration::from_millis(500);
