@@ -46,7 +46,7 @@ struct SpoolFile {
 }
 
 /// One token's use of the spool. It has one answer there at a time.
-#[derive(Default)]
+#[derive(Debug, Default)]
 pub(super) struct SpoolTurn {
     turn: Arc<tokio::sync::Mutex<()>>,
     holder: Mutex<Weak<Spooled>>,
