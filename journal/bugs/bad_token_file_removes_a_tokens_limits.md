@@ -17,3 +17,5 @@
 **Cost.** A new token in a bad file does not work until the file is mended. Some files that were accepted are now refused.
 
 **Found by** an independent test of access.
+
+**A bug of the fix.** An independent test found that a reload took a file without its last line break if that line was unchanged, although the next start refused it. A reload now reports every file that a start refuses.

@@ -206,15 +206,16 @@ impl Tokens {
 }
 
 /// Fails if the last line, which has `token` and no line break, may have lost a limit by being cut off.
-/// Many a whole file lacks that line break, so it is required only where other tokens have limits, or
-/// this one had, and only of a line that gives a new right.
+/// Many a whole file lacks that line break. So it is required only where other tokens have limits, as at a
+/// start, or where the file had limits and the line gives a new right.
 fn check_last(token: TokenHash, entries: &Entries, old: &Grants) -> Result<()> {
     let (line, entry) = &entries[&token];
     let kept = old.get(&token).and_then(|grant| grant.restrict(entry.clone()));
-    let others = entries.iter().filter(|(other, _)| **other != token).map(|(_, (_, it))| &it.scope);
-    let has_limits = others.chain(old.values().map(|grant| &grant.scope)).any(Scope::is_limited);
+    let mut others = entries.iter().filter(|(other, _)| **other != token);
+    let has_limits = others.any(|(_, (_, it))| it.scope.is_limited());
+    let had_limits = old.values().any(|grant| grant.scope.is_limited());
     ensure!(
-        !has_limits || kept.as_ref() == Some(entry),
+        !has_limits && (!had_limits || kept.as_ref() == Some(entry)),
         "line {line} has no line break, so it may have been cut off before a limit; end it with one"
     );
     Ok(())
@@ -301,6 +302,8 @@ mod tests {
         assert!(tokens("read a\n").apply("read a\nwrite b").is_ok());
         assert!(tokens("read a prefix=a/\n").apply("read a prefix=a/").is_ok());
         assert!(tokens("read a\n").apply("read a prefix=a/\nwrite b").is_err());
+        let refused_at_a_start = "read a prefix=a/\nwrite b";
+        assert!(tokens(&format!("{refused_at_a_start}\n")).apply(refused_at_a_start).is_err());
     }
 
     #[test]
