@@ -9,3 +9,5 @@
 **Test.** `fixed/old_loss_report_hides_a_rolled_back_home.py`.
 
 **Cost.** One GET for each report, only if a mirror has a tide that the home lacks.
+
+**A bug of the fix.** An independent test found that the given-up tides were explained only while the snapshot's 16 terms still showed the fork. After 17 takeovers a sound home was called rolled back. They are now explained unless the snapshot descends from them (`start_is_refused_some_takeovers_after_a_repair`).

@@ -40,7 +40,8 @@ impl Missed {
             let term = if tide > last.tide { first.term } else { last.term_of(tide)? };
             Some(TideId { term, tide })
         };
-        let oldest = first.tide.saturating_sub(MAX_MISSED_TIDES as TideNo);
+        // The first tide is never stored.
+        let oldest = first.tide.saturating_sub(MAX_MISSED_TIDES as TideNo).max(2);
         let inherited = Mutex::new((oldest..first.tide).filter_map(id).collect());
         Self { own: Mutex::default(), inherited }
     }

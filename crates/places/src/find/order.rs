@@ -64,7 +64,8 @@ impl Baseline<'_> {
                     // The home went on from there in a new term, whose first tide the mirror's chain lacks.
                     GivenUp::TidesFrom(tide) => {
                         match header.term_of(tide).map(|term| TideId { term, tide }) {
-                            Some(first) if tide <= ours.tide => ours.conflicts_with(first),
+                            // A chain that follows the snapshot has forgotten all that the snapshot has.
+                            Some(first) if tide <= ours.tide => !ours.descends_from(first),
                             Some(first) => home.head(first.key()).await?.is_none_or(may_be_seal),
                             None => false,
                         }

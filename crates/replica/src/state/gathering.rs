@@ -91,7 +91,7 @@ impl Gathering {
             before => {
                 (self.unacknowledged, at) = (None, at.max(self.last_at));
                 // A replica that has just started goes by the arrival of its first tide.
-                (before.is_none() && !is_catching_up(header)).then_some(at)
+                before.is_none().then_some(at)
             }
         };
         self.last_sent = Some(Sending { term: header.term, sent, date });
