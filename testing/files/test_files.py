@@ -67,8 +67,9 @@ def test_duckdb_reads_each_field_as_a_column_of_its_type(cluster):
         ("odd", "JSON", "1", f'{{"a":[{10**30}]}}', None),
         ("tags", "VARCHAR[]", ["a", "b"], None, [""]),
     ]
-    run(cluster, *PARQUET, "--table=none", "--to=t.parquet")
-    assert duckdb.read_parquet(str(cluster.folder / "t.parquet")).fetchall() == []
+    said = run(cluster, *PARQUET, "--table=none", "--to=t.parquet", succeeds=False)
+    assert "no row matches" in said
+    assert len(duckdb.read_parquet(str(cluster.folder / "t.parquet")).fetchall()) == 3
 
 
 def test_a_table_with_too_many_fields_is_refused_and_leaves_no_file(cluster):
