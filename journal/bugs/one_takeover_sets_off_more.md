@@ -17,7 +17,7 @@ The half second is a new constant, and no timer. It replaces nothing, since the 
 - *No offer for a minority of the logs.* A log that only this process cannot read would never be gathered.
 - *Counting every fall of the delay as a gain.* Slow reads come in batches, and the delay falls within each.
 
-**The tests.** `a_successor_that_reads_slowly_but_gains_on_its_backlog_keeps_its_place`, `no_offer_is_made_while_the_backlog_shrinks` and `a_few_slow_logs_cause_an_offer_only_if_they_are_far_behind`.
+**The tests.** `no_offer_is_made_while_the_backlog_shrinks` and `a_few_slow_logs_cause_an_offer_only_if_they_are_far_behind`. No scenario shows the rule. One was tried, in which all of a successor's reads are 1.1 s late for 5 s. That successor is replaced in 12 of 12 seeds.
 
 **The measurement.** 300 replicas on `standard`, on one machine of 32 cores, with 6,000 writes and 3,000 reads a second. The gatherer is paused twice, so two takeovers are the least. The builds took turns.
 

@@ -47,7 +47,8 @@ enum Row {
     TwoDown,
     /// One place forgets. Once it is healed, another is destroyed.
     OneAfterAnother,
-    /// One place is destroyed, and another forgets what was stored since.
+    /// One place is destroyed, and another forgets what was stored since. It keeps its marks, or the
+    /// quorum would stop until `repair`.
     ForgetsDuringOutage,
 }
 
@@ -160,7 +161,7 @@ async fn scenario(world: &World, row: Row) -> Result<(), Violation> {
             let backup = world.bucket(other).back_up();
             faults.push(usual_faults(Omit::Silence));
             for_a_while().await;
-            world.bucket(other).roll_back(&backup);
+            world.bucket(other).roll_back_without_trace(&backup);
         }
     }
     let watcher = left.watcher(workload.any_prefix(rng));

@@ -50,6 +50,7 @@ pub(super) async fn scenario(world: &World) -> Result<(), Violation> {
     drop(faults);
     super::heal(world);
     world.within(HALT_TIMEOUT, Promise::History, || world.outdated_have_stopped()).await?;
+    remove_manifests_of_other_databases(world);
     drop(clients);
     world.converge().await?;
     world.sweep().await?;
@@ -61,6 +62,16 @@ pub(super) async fn scenario(world: &World) -> Result<(), Violation> {
 fn give_up_later_snapshots(world: &World) {
     for mirror in Region::MIRRORS.map(|region| world.bucket(region)) {
         if mirror.snapshot().is_some_and(|it| world.newest_tide().rules_out(it.header.id())) {
+            mirror.lose(ObjectKey::Manifest);
+        }
+    }
+}
+
+/// An old compactor's PUT can land in a mirror that was just emptied. The new one must leave another
+/// database's bucket alone, so the operator removes that manifest.
+fn remove_manifests_of_other_databases(world: &World) {
+    for mirror in Region::MIRRORS.map(|region| world.bucket(region)) {
+        if mirror.mirror_manifest().is_some_and(|it| it.database != world.manifest().database) {
             mirror.lose(ObjectKey::Manifest);
         }
     }

@@ -136,7 +136,7 @@ impl Damage {
 }
 
 #[derive(Clone, Default)]
-pub(crate) struct Objects(pub(super) BTreeMap<ObjectKey, Object>);
+pub(crate) struct Objects(pub(crate) BTreeMap<ObjectKey, Object>);
 
 impl Objects {
     pub fn contains(&self, key: ObjectKey) -> bool {

@@ -212,9 +212,12 @@ impl SimBucket {
 
     /// The snapshot that a mirror's manifest says that it has.
     pub fn snapshot(&self) -> Option<Manifest> {
-        MirrorManifest::decode(self.mirror().objects.lock().bytes_of(ObjectKey::Manifest)?)
-            .ok()?
-            .snapshot
+        self.mirror_manifest()?.snapshot
+    }
+
+    /// A mirror's manifest, if it has an intact one.
+    pub fn mirror_manifest(&self) -> Option<MirrorManifest> {
+        MirrorManifest::decode(self.mirror().objects.lock().bytes_of(ObjectKey::Manifest)?).ok()
     }
 
     /// Removes an object from a mirror. Here and below, a place of a quorum will do too.
@@ -233,6 +236,14 @@ impl SimBucket {
         tracing::info!("FAULT: the bucket{} is rolled back", self.network.suffix());
         self.oracle.lock().place_has_forgotten();
         *self.mirror().objects.lock() = backup.0.clone();
+    }
+
+    /// As [`Self::roll_back`], but the marks stay as they are, so that nothing shows it.
+    pub fn roll_back_without_trace(&self, backup: &BucketBackup) {
+        let mut marks = self.back_up().0.0;
+        marks.retain(|key, _| matches!(key.original(), ObjectKey::Mark(_)));
+        self.roll_back(backup);
+        self.mirror().objects.lock().0.extend(marks);
     }
 
     /// Deletes everything in a mirror.

@@ -136,6 +136,7 @@ fn a_compactor_is_paused_at_every_one_of_its_requests_and_resumes_after_its_succ
 /// Whoever holds the epoch is paused just before it swaps the manifest, and resumed just as a rival
 /// claims it. Meanwhile every write to the bucket may land late or twice.
 async fn race(world: &World) -> Result<(), Violation> {
+    crate::all_ready(world).await?;
     let clients = start_clients(world);
     world.set_fault_rates(FaultRates { twice: 0.2, conflict: 0.05, ..FaultRates::default() });
     let holder = || world.compactors.iter().find(|it| it.name() == world.manifest().compactor);

@@ -89,7 +89,7 @@ mod waiting_writes;
 mod wrong_times;
 
 use std::num::NonZero;
-use std::ops::{ControlFlow, Range};
+use std::ops::ControlFlow;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -109,17 +109,26 @@ const TEN_YEARS_MS: i64 = 10 * 365 * 86_400_000;
 
 /// Runs `scenario` with each of a few seeds.
 fn run_scenario(plan: Plan, scenario: impl AsyncFn(&World) -> Result<(), Violation> + Sync) {
-    check_each(0..6, |seed| simulate(seed, plan.clone(), Level::INFO, &scenario));
+    run_seeds(0..6, plan, scenario);
+}
+
+fn run_seeds(
+    seeds: impl IntoIterator<Item = u64>,
+    plan: Plan,
+    scenario: impl AsyncFn(&World) -> Result<(), Violation> + Sync,
+) {
+    check_each(seeds, |seed| simulate(seed, plan.clone(), Level::INFO, &scenario));
 }
 
 /// Makes a run for each of `numbers`, and fails the test at the first that breaks a promise.
-fn check_each(numbers: Range<u64>, run: impl Fn(u64) -> Report + Sync) {
+fn check_each(numbers: impl IntoIterator<Item = u64>, run: impl Fn(u64) -> Report + Sync) {
     if let Ok(count) = std::env::var("SCENARIO_SEEDS") {
         return try_more_seeds(count.parse().expect("SCENARIO_SEEDS is a number"), run);
     }
-    let failure = Mutex::new(None);
+    let (numbers, failure) = (Vec::from_iter(numbers), Mutex::new(None));
     let threads = std::thread::available_parallelism().map_or(1, NonZero::get).min(6);
-    for_each_in_parallel(numbers, threads, |number| {
+    for_each_in_parallel(0..numbers.len() as u64, threads, |index| {
+        let number = numbers[index as usize];
         let report = run(number);
         if report.violation.is_none() {
             return ControlFlow::Continue(());

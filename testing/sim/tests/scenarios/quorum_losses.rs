@@ -128,8 +128,8 @@ fn a_place_that_has_lost_any_mark_is_replaced_once_and_the_old_marks_are_swept()
 }
 
 /// Empties London twice, and destroys US-East this long `after` the second time.
-fn empty_a_place_during_its_replacement(after: Duration) {
-    run_scenario(quorum(), async |world| {
+fn empty_a_place_during_its_replacement(seeds: u64, after: Duration) {
+    crate::run_seeds(0..seeds, quorum(), async |world| {
         settle(world).await?;
         world.client().write(&regions(world)[1], set("a", "booked")).await.unwrap();
         world.bucket(London).empty();
@@ -146,7 +146,7 @@ fn empty_a_place_during_its_replacement(after: Duration) {
 
 #[test]
 fn a_place_that_is_emptied_again_during_its_replacement_is_replaced_again() {
-    empty_a_place_during_its_replacement(secs(50));
+    empty_a_place_during_its_replacement(6, secs(50));
 }
 
 /// Still open. Beside an unsound place a swap takes 1.3 s, and those of a move collide with the snapshots'.
@@ -154,7 +154,7 @@ fn a_place_that_is_emptied_again_during_its_replacement_is_replaced_again() {
 #[test]
 #[should_panic(expected = "does not save a write")]
 fn a_place_that_is_emptied_again_during_its_replacement_is_replaced_in_time() {
-    empty_a_place_during_its_replacement(secs(30));
+    empty_a_place_during_its_replacement(24, secs(30));
 }
 
 #[test]

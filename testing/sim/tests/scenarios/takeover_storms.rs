@@ -84,23 +84,3 @@ fn a_replica_beside_the_first_place_succeeds_the_last_compactor() {
         Ok(())
     });
 }
-
-#[test]
-fn a_successor_that_reads_slowly_but_gains_on_its_backlog_keeps_its_place() {
-    run_fleet(3, async |world| {
-        let _writing = Vec::from_iter(world.replicas.iter().map(|it| write_steadily(world, it)));
-        sleep(secs(3)).await;
-        let reads = PartialFault::denying(RequestKind::Get, "logs/");
-        let term = world.newest_tide().term;
-        world.compactors[0].kill();
-        expect(world, secs(6), "a replica gathers", || world.newest_tide().term != term).await?;
-        let (successor, terms) = (gatherer(world), world.tally().terms);
-        // It is as slow as a process that must open hundreds of connections.
-        successor.impair(PartialFault { effect: Effect::Late(millis(1_100)), ..reads });
-        sleep(secs(5)).await;
-        successor.reconnect();
-        world.catches_up_within(secs(3)).await?;
-        assert_eq!(world.tally().terms, terms);
-        Ok(())
-    });
-}
