@@ -237,6 +237,7 @@ These stay, because they show why a design was given up.
 | [checks-of-format-5-quorum](checks-of-format-5-quorum.md) | An independent check of a quorum's marks, replacements, fences and upgrade. |
 | [checking-format-5](checking-format-5.md) | An independent check of format 5: the mixes in every layout, ranks and queries, and the last release's clients. |
 | [checks-of-ranks-and-queries](checks-of-ranks-and-queries.md) | An independent test of ranks, sums, live queries and checked deletes. |
+| [checks-of-3a2dad47](checks-of-3a2dad47.md) | Independent tests of the first release of format 5, and of its fixes. |
 | [reviews](reviews.md) | Defects found by reading the code. |
 | [changed-tests](changed-tests.md) | Each fault test that was changed, and whether it is still as strict. |
 | [reading-the-manual](reading-the-manual.md) | Where a newcomer was lost in the manual, and what was rewritten. |

@@ -401,3 +401,24 @@ All twelve passed. No request failed or was refused, no answer was wrong, and no
 With one bucket, the saved p99 is about 60 ms earlier in London and 180 ms earlier in Sydney, with 2% fewer GETs and about the same visible times and cost.
 A quorum sends 2% more GETs and costs about 1% more, and **its visible p99 is worse in each pair,** by 12 to 49 ms.
 Those ranges overlap, and the host kept the last run waiting, so three runs neither show nor rule out a slowdown.
+
+## The fixes since `3a2dad47`
+
+This compares `3a2dad47` with `2070545b`, in turn, three times each, on one 32-core machine. **The load generator was the limit in 11 of the 12 measurements,** so they are only a sign. No write was lost, and no answer was wrong.
+
+The healthy quorum ran with this command:
+
+`tidemark-lab bench --quorum --sorted --latency cloud --replicas 18 --threads 3 --rows 4000000 --rate 30000 --hold hot --memory 256MiB --disk 64MiB --warm-up 15s --seconds 25 --read-back-one-in 200 --allow-failures`
+
+In the second case a quorum with 4 million rows loses a region.
+
+| | Before | After |
+|---|---|---|
+| Healthy: visible p50, ms | 344, 340, 340 | 471, 340, 404 |
+| Healthy: visible p99, ms | 449, 436, 449 | **1,106,** 451, **1,393** |
+| Healthy: GETs a second | 11,389, 10,876, 10,960 | 10,965, 11,008, 11,456 |
+| A region is lost: the slowest write, ms | 3,798, 3,989, 3,987 | **5,224, 5,103, 5,057** |
+| A region is lost: failed attempts | 0, 0, 0 | 1, 0, 0 |
+
+The loss of a region costs 1.1 s more, and so misses the target of 4 s. A takeover now [waits until a bucket is down](quorum-outages.md), which probably explains that.
+**The healthy p99 was far worse in two runs of three, and the cause is not known.** The host's wait does not explain it.

@@ -283,6 +283,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [mirror_lost_during_promotion_stops_the_database](mirror_lost_during_promotion_stops_the_database.md) | A mirror that was lost during a promotion stopped the database for good |
 | [move_calls_a_slower_place_unused](move_calls_a_slower_place_unused.md) | A move called a slower place unused |
 | [nearer_standby_is_late_for_its_handover](nearer_standby_is_late_for_its_handover.md) | A nearer standby was late for the handover that it had asked for |
+| [new_replica_gives_too_low_an_age](new_replica_gives_too_low_an_age.md) | A replica that has just started gives too low an age |
 | [new_replica_is_stale_after_a_stall](new_replica_is_stale_after_a_stall.md) | A replica that started while the tides stalled marked healthy answers `stale` |
 | [new_replica_misses_write_behind_lost_segment](new_replica_misses_write_behind_lost_segment.md) | After one loss, a starting replica could miss a saved write |
 | [new_terms_backlog_shows_late](new_terms_backlog_shows_late.md) | At the peak, the loss of US-East took 8 s to show writes, and refused some |

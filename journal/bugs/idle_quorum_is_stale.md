@@ -13,7 +13,7 @@ With a silent bucket, a confirmation also waited for the check of rule Q27, whic
 
 **Cost.** Six HEADs for each such probe. While a bucket is silent, the check's four GETs go out up to twice a second, and not once.
 
-**Left.** With a silent bucket, up to 41 of 3,000 answers were still stale, by at most 230 ms. `no_answer_is_stale_while_a_bucket_is_silent` now passes 120 seeds, but the change that ended it was not traced. One 503 at the wrong moment may still do the same.
+**Left.** With a silent bucket, up to 41 of 3,000 answers were still stale, by at most 230 ms. `no_answer_is_stale_while_a_bucket_is_silent` then passed 120 seeds, but the change that ended it was not traced. It came back in 2 of 12 seeds, with 3 stale answers each, which `no_answer_is_ever_stale_while_a_bucket_is_silent` keeps.
 More trials of a silent place, so that its silence never lapses, changed nothing.
 
 A healthy quorum has almost no margin either. After an unrelated change, one of 18 seeds had one stale answer in Sydney. A probe met a landing tide, and the probe of the next slot left only when the far places had answered.

@@ -11,3 +11,5 @@
 **Tests.** The three scenarios `a_rollback_leaves_a_trace…`, the tests `rounds_between_two_places…` in `places`, and the model `marks`. The planted bugs are `nobody_keeps_marks`, `all_or_none` and `two_raise_counters`.
 
 **Cost.** By the code, each standby compactor sends six more GETs every 2 s, and a replica that gathers six PUTs. After an outage, a mark is a few bytes longer.
+
+A quorum now stops if one bucket is rolled back while another is destroyed, as its manual always said. Before, it went on, since it saw nothing. `repair --accept-loss` ends the stop.

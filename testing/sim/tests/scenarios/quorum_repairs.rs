@@ -61,26 +61,6 @@ fn repair_lets_a_quorum_go_on_that_has_lost_every_vote() {
     });
 }
 
-#[test]
-fn repair_lets_a_quorum_go_on_after_a_rollback_beside_a_destroyed_place() {
-    run_scenario(plan(), async |world| {
-        all_ready(world).await?;
-        world.bucket(Region::Sydney).destroy(true);
-        sleep(secs(20)).await;
-        let backup = world.bucket(Region::London).back_up();
-        world.client().write(&world.replicas[0], set("S1", "booked")).await.unwrap();
-        sleep(secs(10)).await;
-        world.nodes().for_each(Node::kill);
-        sleep(secs(1)).await;
-        world.bucket(Region::London).roll_back(&backup);
-        assert!(world.repair().await.unwrap().iter().any(|it| it.applied));
-        world.nodes().for_each(Node::start);
-        world.flows_within(secs(30)).await?;
-        assert!(crate::shows(world, &world.replicas[1], "S1").await);
-        Ok(())
-    });
-}
-
 /// A `snapshot create` that loses its swap to the compactor's next manifest begins again, which takes 6 s.
 #[test]
 fn commands_do_not_stall_beside_a_slow_or_destroyed_place() {

@@ -8,7 +8,6 @@ use tidemark_sim::{
 };
 use tokio::time::sleep;
 
-use crate::quorum_peak::write_steadily;
 use crate::quorum_takeovers::settle;
 use crate::takeovers::is_large_tide;
 use crate::{check_each, expect, gatherer, key, millis, secs, set};
