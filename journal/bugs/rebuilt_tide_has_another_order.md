@@ -8,7 +8,8 @@
 
 **What is left.** A tide that a gatherer of `3a2dad47` has cut has no record of its order. That matters only until the next snapshot.
 
-**The test.** `the_writes_have_the_order_of_the_cuts_slots_although_their_logs_were_interleaved`, and the script `rebuilt_tide_has_another_order_and_loses_a_write`.
+**The test.** `the_writes_have_the_order_of_the_cuts_slots_although_their_logs_were_interleaved`.
+The tester's script on real processes is not kept. With the later fixes, it no longer gets both writes saved in one tide, at any of seven delays that were tried.
 
 **The cost.** A stable sort of each tide's writes, which are mostly in order already.
 
