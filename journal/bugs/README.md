@@ -302,6 +302,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [old_manifest_destroys_newer_data](old_manifest_destroys_newer_data.md) | An old manifest made restarted processes destroy newer data |
 | [old_manifest_without_list_starts_second_history](old_manifest_without_list_starts_second_history.md) | An old manifest with its old copy and pointer began a second history while LIST failed |
 | [old_reading_raises_timestamp](old_reading_raises_timestamp.md) | A write was stamped ten minutes ahead after two wrong dates |
+| [old_tides_in_conditions_get_another_token_refused](old_tides_in_conditions_get_another_token_refused.md) | Conditions that named an old tide got another token's writes refused |
 | [one_bad_date_header_jumps_clock](one_bad_date_header_jumps_clock.md) | One wrong `Date` header moved the database's clock for good |
 | [one_customers_write_discards_the_index](one_customers_write_discards_the_index.md) | One customer's small write made every replica discard its index |
 | [one_failed_request_leaves_a_bucket_out](one_failed_request_leaves_a_bucket_out.md) | One failed request could cost a write that another bucket had forgotten |

@@ -1,23 +1,16 @@
-"""One customer's writes with `not_deleted_since` of a read from minutes ago get another customer's
-writes and cached reads refused.
+"""One customer's writes with `not_deleted_since` of a read from minutes ago get none of another
+customer's writes and cached reads refused.
 
 Promises: S7 (tokens take turns at the CPU, so a flood gets 429 itself) and R15 (however many writes
 wait, cached reads keep their turns).
 
 There is no fault, and all settings are the defaults. Acme has 16 busy rows. 400 of its clients
 write to them, and test that none was deleted since a read of two minutes ago. Bolt sends one write
-and one read at a time. The cost grows until the read is five minutes old.
-
-Cause: `unseen_deletes` (crates/replica/src/state/layers/deletes.rs) opens a block of every tide
-since then that has the row, for each condition and under the replica's lock. So one small write
-takes tens of milliseconds. `Queues` (admission/cpu/queues.rs) has already released a round of 16
-such writes, which go first as `postponed`. `shed` refuses whatever has waited 250 ms, whichever
-token sent it.
+and one read at a time.
 
 It fails if over 5% of bolt's calls are refused or time out.
 
-Control: CONTROL=1 tests the tide of a new read. Acme then gets many times as many writes through,
-and none of bolt's calls fails."""
+Control: CONTROL=1 tests the tide of a new read."""
 
 import time
 
