@@ -1834,7 +1834,7 @@ The mix `forced-promotion` had not been run on format 5, and failed (seed 71110)
 | Test | What differs | Strictness |
 |---|---|---|
 | `a_search_finds_counts_and_points_to_only_the_own_rows` | It gave a limited token's cursor to an unlimited token, to see where it stood. That is now `invalid`, which the test asserts. It decodes the cursor instead. | Stricter: the cursor must stand exactly at the last row that was returned. |
-| Three token files in `audit.rs`, `floods.rs` and `reload.rs` | They end with a line break. | The same |
+| Four token files in `audit.rs`, `floods.rs` and `reload.rs` | They end with a line break. | The same |
 | `comments_and_the_way_of_saving_change_nothing` | Its comment no longer has `table=`, which is now a case of `a_bad_line_is_named_but_not_quoted`. | Stricter |
 | `slow_huge_answer_outlasts_anothers_timeout.py` | It has moved to `fixed`, and requires 200, where any status but 429 passed. | Stricter |
 

@@ -22,7 +22,7 @@ async fn a_hangup_ends_no_server() {
 async fn exactly_the_watches_of_revoked_and_narrowed_tokens_end() {
     let dir = tempfile::tempdir().unwrap();
     let before = "write kept\nread widened prefix=k\nread revoked\nread narrowed\nwrite demoted\n";
-    let after = "read new\nread widened\nwrite kept name=x\nread narrowed table=t\nread demoted";
+    let after = "read new\nread widened\nwrite kept name=x\nread narrowed table=t\nread demoted\n";
     let (cluster, nobody) = start(1, &["--token-file", &file(dir.path(), "tokens", before)]).await;
     let watch = async |token| Listener::start(&nobody.with_token(token), "prefix=k").await;
     let lasting = [watch("kept").await, watch("widened").await];
