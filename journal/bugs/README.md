@@ -404,6 +404,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [repair_lets_an_add_outlive_its_remove](repair_lets_an_add_outlive_its_remove.md) | After `repair`, a removed member was back |
 | [repair_loses_writes_without_saying_so](repair_loses_writes_without_saying_so.md) | `repair` gave up saved writes without saying so |
 | [repair_misplaces_deletes](repair_misplaces_deletes.md) | `repair` gave a lost delete the wrong tide |
+| [repair_misses_tides_that_only_a_mirror_has](repair_misses_tides_that_only_a_mirror_has.md) | `repair` misses lost tides that only a mirror has |
 | [repair_names_mended_slots_with_emptied_ones](repair_names_mended_slots_with_emptied_ones.md) | `repair` names a whole run of slots as lost, although some of them came back |
 | [repair_never_ends_at_listed_lost_segment](repair_never_ends_at_listed_lost_segment.md) | `repair` planned again for ever, if a lost segment was still listed |
 | [repair_omits_lost_slot_before_damaged_carrier](repair_omits_lost_slot_before_damaged_carrier.md) | `repair` did not name a lost segment whose carrier was damaged |

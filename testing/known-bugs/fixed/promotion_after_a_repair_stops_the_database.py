@@ -6,7 +6,7 @@ import os
 import time
 
 from _places import HOME, LONDON, SYDNEY, Places, is_ready, keys_at, save
-from rig import verdict
+from rig import premise, verdict
 
 rig = Places()
 rig.init("--snapshot-every=1s", "--retire-after=5s")
@@ -19,7 +19,9 @@ if not os.environ.get("CONTROL"):
     for key in rig.listing():
         if "tide" in key or "cuts" in key:
             rig.lose(key)
-rig.must("repair", "--bucket", HOME, "--accept-loss")
+done = rig.say("repair", "--bucket", HOME, "--accept-loss")
+has_given_up = "Lost: tides" in done.stdout or os.environ.get("CONTROL")
+premise(done.returncode == 0 and has_given_up, "`repair` gives up tides")
 compactor.start()
 saved |= save(replica.start().ready(60), "late", 20)
 time.sleep(3)
