@@ -42,6 +42,13 @@ pub const IDLE_PROBE_INTERVAL: Duration = Duration::from_millis(330);
 /// With nothing to gather, the gatherer stores an empty tide this often, to show that it is alive.
 pub const HEARTBEAT_TIDE_INTERVAL: Duration = Duration::from_secs(1);
 
+// Requests that repeat another.
+
+/// An answer is *late* once it has taken this much longer than is usual.
+pub const LATE_MARGIN: Duration = Duration::from_millis(300);
+/// A late request that has been refused a repeat asks again this often.
+pub const REPEAT_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
 // Waiting on a store that throttles. It must cost less than normal work, or it would never end.
 
 /// A process that is throttled leaves this long between the reads of its periodic checks.

@@ -16,6 +16,8 @@ use tokio::time::Instant;
 
 /// A log's report is valid for this long, unless a later segment replaces it.
 const REPORT_TTL: Duration = Duration::from_secs(1);
+/// Reports that the store is slow for all count for this long, since the next ones wait in that store.
+const SLOW_FOR_ALL_TTL: Duration = Duration::from_secs(3);
 /// The gap stretches when more than one live log in this many is short of CPU, and more than one in
 /// all.
 const SHORT_OF_CPU_ONE_IN: usize = 8;
@@ -51,6 +53,10 @@ pub(crate) struct Backpressure {
     pub is_throttled: bool,
     /// Whether the gatherer's own requests meet a growing queue. Reports would wait in that queue.
     pub is_queueing: bool,
+    /// Whether they meet a queue or keep being answered late, for which its own link may be to blame.
+    pub is_slow: bool,
+    /// When the store was last known to be slow for all.
+    slow_for_all_at: Option<Instant>,
     /// See [`tidemark_bucket::Bucket::queue_gap`].
     pub queue_gap: Duration,
     /// Whether tides are so large that fewer of them would save no CPU, and only take longer to store.
@@ -71,6 +77,8 @@ impl Backpressure {
             admissions: BTreeMap::new(),
             is_throttled: false,
             is_queueing: false,
+            is_slow: false,
+            slow_for_all_at: (last.pressure == SendTiming::QUEUEING).then(Instant::now),
             queue_gap: Duration::ZERO,
             are_tides_large: false,
             overloaded_at: None,
@@ -90,10 +98,20 @@ impl Backpressure {
         2 * self.reports.values().filter(is_throttled).count() > self.reports.len()
     }
 
-    /// Whether several of the logs that were read lately, and most of them, report a queue or late answers.
+    /// Whether most replicas report a queue or late answers, or did so before their reports stopped coming.
     pub fn is_store_slow_for_all(&self) -> bool {
+        self.slow_for_all_at.is_some_and(|at| at.elapsed() < SLOW_FOR_ALL_TTL)
+    }
+
+    /// A store that is very slow lets no report through. So the gatherer's own requests prolong what the
+    /// replicas have reported, but only while no report says otherwise.
+    fn judge_slowness(&mut self, now: Instant) {
         let count = self.reports.values().filter(|it| it.0 & SendTiming::QUEUEING != 0).count();
-        count > (self.reports.len() / 2).max(1)
+        let is_reported = count > (self.reports.len() / 2).max(1);
+        let goes_on = self.is_store_slow_for_all() && self.is_slow && count == self.reports.len();
+        if is_reported || goes_on {
+            self.slow_for_all_at = Some(now);
+        }
     }
 
     /// Whether no log that was read lately reports any shortage, or a lack of spare CPU.
@@ -131,6 +149,7 @@ impl Backpressure {
     /// Decides on the next gap, which is `usual` while there is no shortage.
     pub fn update(&mut self, now: Instant, usual: Duration, live_logs: usize) -> Duration {
         self.reports.retain(|_, (_, arrived)| now - *arrived < REPORT_TTL);
+        self.judge_slowness(now);
         let count = |flag| self.reports.values().filter(|(flags, _)| flags & flag != 0).count();
         let mut gap = if self.cause == 0 { usual } else { self.stretched_gap };
         let max_for_cpu = MAX_CPU_STRETCH * usual.max(MIN_TIDE_GAP);
@@ -139,7 +158,7 @@ impl Backpressure {
         // some, and slowing the others would not help them.
         let is_throttled =
             self.is_throttled || 2 * count(SendTiming::THROTTLED) > self.reports.len();
-        if is_throttled || self.is_queueing {
+        if is_throttled || self.is_queueing || self.is_store_slow_for_all() {
             self.cause = if is_throttled { SendTiming::THROTTLED } else { SendTiming::QUEUEING };
             (gap, self.relax_at) = (MAX_STRETCHED_GAP, now + RELAX_INTERVAL);
         } else if count(SendTiming::SHORT_OF_CPU) > max_short_of_cpu
@@ -228,6 +247,23 @@ mod tests {
         (0..10).for_each(|log| backpressure.note_admission(log));
         assert_eq!(run(&mut backpressure, 5000, SendTiming::SHORT_OF_CPU, 10).await, USUAL);
         assert_eq!(run(&mut backpressure, 2000, SendTiming::SHORT_OF_CPU, 10).await, 4 * USUAL);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_store_that_lets_no_report_through_stays_slow_for_all_until_it_answers_in_time() {
+        let mut backpressure = Backpressure::new(SendTiming::default());
+        backpressure.is_slow = true;
+        assert_eq!(run(&mut backpressure, 1000, 0, 0).await, USUAL);
+        run(&mut backpressure, 100, SendTiming::QUEUEING, 30).await;
+        for is_slow in [true, false] {
+            backpressure.is_slow = is_slow;
+            for _ in 0..100 {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+                backpressure.update(Instant::now(), USUAL, 30);
+            }
+            assert_eq!(backpressure.is_store_slow_for_all(), is_slow);
+            assert_eq!(backpressure.cause() != 0, is_slow);
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -127,9 +127,10 @@ impl QuorumSegments {
         let sent = Instant::now();
         let late = async {
             sleep(place.distance() + HEDGE_MARGIN).await;
-            while place.bucket().is_downloading() || place.bucket().is_slow_for_all() {
+            while place.bucket().is_downloading() {
                 sleep(HEDGE_MARGIN).await;
             }
+            self.quorum.until_may_ask_others(Kind::SegmentRead, place).await;
         };
         tokio::select! {
             biased;

@@ -214,10 +214,18 @@ impl Places {
         self.deciding_places().any(Bucket::is_queueing)
     }
 
-    /// Whether the home's [answers are late](Bucket::are_answers_late), or those of two places of a quorum.
-    pub fn are_answers_late(&self) -> bool {
-        let late = self.deciding_places().filter(|it| it.are_answers_late()).count();
-        2 * late > self.deciding_places().count()
+    /// Whether the home [is short](Bucket::is_short), or two places of a quorum are.
+    pub fn is_short(&self) -> bool {
+        self.holds_for_most(Bucket::is_short)
+    }
+
+    /// Whether the home [is slow](Bucket::is_slow) for this process, or two places of a quorum are.
+    pub fn is_slow(&self) -> bool {
+        self.holds_for_most(Bucket::is_slow)
+    }
+
+    fn holds_for_most(&self, holds: fn(&Bucket) -> bool) -> bool {
+        2 * self.deciding_places().filter(|it| holds(it)).count() > self.deciding_places().count()
     }
 
     /// The [gap](Bucket::queue_gap) that the home needs, or two places of a quorum.

@@ -184,7 +184,8 @@ mod tests {
         crate::init(&bucket, Default::default()).await.unwrap();
         let generation = bucket.open_manifest().await.unwrap().generation;
         store.config_mut(|config| config.wait_list_per_call = Duration::from_secs(3600));
-        bucket.set_fleet_throttled(true, 1);
+        let pressure = crate::format::SendTiming::THROTTLED;
+        bucket.note_tide(crate::format::SendTiming { pressure, ..<_>::default() }, 1);
         bucket.request_listing();
         bucket.confirm_manifest().await.unwrap();
 

@@ -5,7 +5,7 @@
 //! it reads, and puts that id in every other key (rule X4 in `docs/protocol.md`).
 
 use std::collections::BTreeSet;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU8, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -30,8 +30,8 @@ pub(super) struct Database {
     pub manifest: Mutex<Option<(Versioned<Arc<Manifest>>, Instant)>>,
     /// Whether a swap of the manifest has failed since it was last read in full.
     pub has_swap_failed: AtomicBool,
-    /// Whether the latest tide said that the store is throttling the fleet.
-    pub is_throttled: AtomicBool,
+    /// The flags of the store's shortages in the latest tide.
+    pub fleet_shortage: AtomicU8,
     /// See [`Bucket::accept_earlier_formats`].
     accepts_earlier_formats: AtomicBool,
     pub known_places: super::known_places::KnownPlaces,

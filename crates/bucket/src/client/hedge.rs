@@ -2,7 +2,7 @@
 //!
 //! A write is visible only when the slowest of hundreds of requests has returned. So a request that
 //! is slower than nearly all of its class is sent again, and the first answer wins. Hedges come out
-//! of a [budget](super::monitor), because twice the load does not help a store that is slow for
+//! of a [budget](super::repeats), because twice the load does not help a store that is slow for
 //! everyone.
 
 use std::pin::pin;
@@ -22,8 +22,9 @@ use super::clock::{InvalidClock, while_clock_is_valid};
 use super::counters::{Counters, KindCounters};
 use super::credentials::CredentialFlags;
 use super::download::{DownloadWatch, Downloads};
-use super::monitor::{Monitor, SILENCE_TIMEOUT};
+use super::monitor::Monitor;
 use super::upload::{is_moving, note_overdue};
+use crate::timing::REPEAT_POLL_INTERVAL;
 use crate::{Env, Error, Result};
 
 /// A request fails after this many failed attempts.
@@ -34,6 +35,8 @@ const MAX_THROTTLED_FAILURES: u32 = 64;
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
 /// The timeout of a request, plus one second for each megabyte that it carries.
 pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(4);
+/// A request that has been hedged twice is hedged again only this often.
+const LATER_HEDGE_INTERVAL: Duration = Duration::from_millis(700);
 /// A larger request is limited by bandwidth, so it is hedged only if it [stalls](super::upload).
 const MAX_HEDGED_SIZE: usize = 1 << 20;
 /// So is one above this size, while the last such upload was slow. The link is then probably full, and
@@ -210,50 +213,46 @@ impl Sender {
     ) -> Option<Result<T>> {
         DownloadWatch::note_step();
         let began = Instant::now();
-        let timed = || async {
+        let attempt = &attempt;
+        let timed = |is_hedge: bool| async move {
             let sent = Instant::now();
             self.count_requests(class, 1);
             let result = self.upload(size, pin!(attempt())).await;
             let answer = result.inspect_err(|error| self.note_failure(class, error, sent))?;
             DownloadWatch::note_step();
             let mut monitor = self.monitor();
-            monitor.answered(class, began, sent);
-            monitor.look_for_queue(class, size, sent);
+            if monitor.answered(class, size, sent) && is_hedge {
+                monitor.repeats(class.direction()).on_win();
+            }
             Ok(answer)
         };
-        let (delay, is_doubled) = {
-            let monitor = self.monitor();
-            // Every replica waits for each tide's PUT, and there are few of them.
-            let is_doubled = class == RequestClass::TideWrite
-                && monitor.is_erratic()
-                && !monitor.is_busy(Direction::Writes);
-            (monitor.hedge_delay(class) + transfer_time(size), is_doubled)
-        };
-        let mut original = pin!(timed().fuse());
+        let delay = self.monitor().hedge_delay(class) + transfer_time(size);
+        let mut original = pin!(timed(false).fuse());
         // No hedge replaces another, since the oldest may have taken effect. This allocates nothing
         // until there is one.
         let mut hedges = None::<FuturesUnordered<_>>;
-        if is_doubled {
-            hedges.get_or_insert_default().push(timed());
-        }
-        let (mut failures, mut slow_rounds, mut next) = (0, 0, began + delay);
+        let (mut failures, mut repeats, mut last_sent, mut next) = (0, 0, began, began + delay);
         loop {
             let result = tokio::select! {
                 biased;
                 result = &mut original => result,
                 Some(result) = async { hedges.as_mut()?.next().await } => result,
                 () = sleep_until(next) => {
-                    if slow_rounds >= 2 && failures == 0 && self.is_held_up_by_size(size, began) {
+                    let is_long = began.elapsed() >= 2 * delay + delay.max(LATER_HEDGE_INTERVAL);
+                    if is_long && failures == 0 && self.is_held_up_by_size(size, began) {
                         return None;
                     }
                     if original.is_terminated() {
-                        original.set(timed().fuse());
-                    } else if !self.would_fill_link(size) && self.take_hedge(class, began) {
-                        hedges.get_or_insert_default().push(timed());
+                        original.set(timed(false).fuse());
+                    } else if !self.would_fill_link(size) && self.take_hedge(class, last_sent) {
+                        hedges.get_or_insert_default().push(timed(true));
+                    } else {
+                        next = Instant::now() + REPEAT_POLL_INTERVAL;
+                        continue;
                     }
-                    slow_rounds += 1;
-                    let wait = if slow_rounds < 2 { delay } else { delay.max(SILENCE_TIMEOUT) };
-                    next = Instant::now() + wait;
+                    (repeats, last_sent) = (repeats + 1, Instant::now());
+                    let wait = if repeats < 2 { delay } else { delay.max(LATER_HEDGE_INTERVAL) };
+                    next = last_sent + wait;
                     continue;
                 }
             };
@@ -266,8 +265,9 @@ impl Sender {
             };
             if original.is_terminated() && hedges.iter().all(FuturesUnordered::is_empty) {
                 sleep(pause).await;
-                original.set(timed().fuse());
-                next = Instant::now() + delay;
+                original.set(timed(false).fuse());
+                last_sent = Instant::now();
+                next = last_sent + delay;
             }
         }
     }
@@ -278,12 +278,12 @@ impl Sender {
         let round_trips = HANDSHAKE_ROUND_TRIPS + slow_start_round_trips(size as u64);
         size > MAX_TINY_SIZE
             && began.elapsed() > self.monitor().min_rtt().unwrap_or_default() * round_trips
-            && self.small_writes.lock().tiny_sent > Some(began + SILENCE_TIMEOUT / 2)
+            && self.small_writes.lock().tiny_sent > Some(began + LATER_HEDGE_INTERVAL / 2)
     }
 
-    /// Whether a request that was first sent at `began` may be hedged now. If so, that is counted.
-    pub fn take_hedge(&self, class: RequestClass, began: Instant) -> bool {
-        let is_allowed = self.monitor().take_hedge_token(class, began);
+    /// Whether a request that was last sent at `sent` may be hedged now. If so, that is counted.
+    pub fn take_hedge(&self, class: RequestClass, sent: Instant) -> bool {
+        let is_allowed = self.monitor().take_hedge_token(class, sent);
         self.count(class, |it| &it.hedges, is_allowed.into());
         is_allowed
     }
@@ -349,9 +349,8 @@ impl Sender {
         }
         if size > MAX_SMALL_SIZE {
             if result.is_ok() {
-                let usual = 2 * self.monitor().min_rtt().unwrap_or_default() + transfer_time(size);
-                let is_slow = began.elapsed() > usual + SLOW_UPLOAD_MARGIN;
-                self.was_large_upload_slow.store(is_slow, Ordering::Relaxed);
+                self.was_large_upload_slow
+                    .store(self.is_slow_upload(size, began), Ordering::Relaxed);
             }
             let doublings = match result {
                 Err(_) if self.small_writes.lock().show_outage_since(began) => doublings,
@@ -366,6 +365,12 @@ impl Sender {
             *tiny_sent = (result.is_ok() && size <= MAX_TINY_SIZE).then_some(began).max(*tiny_sent);
         }
         result?
+    }
+
+    /// Whether an upload of `size` bytes that `began` then has taken longer than a link with room needs.
+    pub fn is_slow_upload(&self, size: usize, began: Instant) -> bool {
+        let usual = 2 * self.monitor().min_rtt().unwrap_or_default() + transfer_time(size);
+        began.elapsed() > usual + SLOW_UPLOAD_MARGIN
     }
 
     /// Runs `request`, which carries `size` bytes, with a timeout. Every request across a network

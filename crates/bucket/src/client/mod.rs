@@ -10,10 +10,11 @@
 //! - `hedge` sends the attempts of a request, and `class` says what kind of request it is.
 //! - `upload` and `download` hedge large bodies, by their progress.
 //! - `race` stores a busy fleet's tides with several PUTs at once.
-//! - `monitor` measures latencies and limits hedges, and `throttling` reacts to 503s.
+//! - `monitor` measures latencies, and `throttling` reacts to 503s. Both use a `decaying_count`.
 //! - `queueing` notices a store that is overloaded and sends no 503s.
+//! - `shortage` makes one signal of those, and `repeats` is the budget of all requests that repeat another.
 //! - `busy_key` waits for a store that limits the writes to one key.
-//! - `priority` says which requests give way while the store throttles.
+//! - `priority` says which requests give way in a shortage.
 //! - `connect` builds the store at an `address`, from the environment's `variables`, with
 //!   `credentials`, a `signer` and the connection `pool`. `counters` has the metrics.
 //! - `express` has the sessions of S3 Express One Zone.
@@ -36,6 +37,7 @@ mod credentials;
 mod damage;
 mod database;
 mod date;
+mod decaying_count;
 mod direct;
 mod download;
 mod express;
@@ -56,8 +58,10 @@ mod queueing;
 mod race;
 mod read;
 mod repeated_date;
+mod repeats;
 mod scratch;
 mod shared_body;
+mod shortage;
 mod signer;
 mod throttling;
 mod twins;
@@ -395,11 +399,6 @@ impl Bucket {
     /// Whether the bucket is in this process's region, so that few GETs of a burst are in flight at once.
     pub fn is_near(&self) -> bool {
         self.min_rtt() < race::MAX_POLLING_RTT
-    }
-
-    /// Whether a noticeable share of recent answers came much later than usual.
-    pub fn is_erratic(&self) -> bool {
-        self.shared.sender.monitor().is_erratic()
     }
 
     /// Whether the store has just throttled any of this process's reads.

@@ -1,14 +1,14 @@
-//! Who gives way when the store throttles: one table of priorities.
+//! Who gives way when the store is short of capacity: one table of priorities.
 //!
 //! | Priority | It is [limited](Bucket::limits) while | Which means | The [pace](Bucket::pace) of its reads |
 //! |---|---|---|---|
 //! | `Log` | a tenth of the writes get 503 | Fewer PUTs are in flight | A stretched gap, once a log has stopped |
-//! | `Check` | the next row holds, and a read has just had a 503 | Checks and takeovers take cheaper, slower steps | A fixed rate, for the periodic ones |
+//! | `Check` | the next row holds, and a read has just had a 503; or requests [meet a queue](Bucket::meets_queue) | Checks and takeovers take cheaper, slower steps | A fixed rate, for the periodic ones |
 //! | `ColdRead` | [congestion control](super::throttling) has a limit | They may be refused | What the others leave of that limit |
-//! | `Background` | the last row holds, or the tides report [`Pressure`] | It waits, or is left out | It shares that of cold reads |
+//! | `Background` | the store [is short](Bucket::is_short) in any way | It waits, or is left out | It shares that of cold reads |
 //!
 //! Reads have a pace only while cold reads are limited. The first two are slower still while a tenth
-//! of the reads get 503. Only logs have a pace on a store that [queues](super::queueing) too.
+//! of the reads get 503. Those two also have a pace on a store that [queues](super::queueing).
 //!
 //! A check, such as that of a free slot, sends up to about 80 requests. If one 503 failed it, it
 //! would almost never succeed on a throttled store, and each new attempt would send them all again.
@@ -17,16 +17,13 @@
 //! Every process runs *periodic* checks for as long as no tide comes. Without their limit they could
 //! keep the store throttled, so that no tide ever would.
 
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep_until};
 
 use super::class::Direction;
 use super::throttling::Pressure;
-use crate::timing::{
-    CHECK_READ_INTERVAL, MAX_QUEUE_GAP, MAX_STRETCHED_GAP, OVERLOADED_CHECK_READ_INTERVAL,
-};
+use crate::timing::{CHECK_READ_INTERVAL, MAX_STRETCHED_GAP, OVERLOADED_CHECK_READ_INTERVAL};
 use crate::{Backoff, Bucket, Result};
 
 const THROTTLED_BACKOFF: Backoff = Backoff::from_millis(200);
@@ -59,32 +56,33 @@ pub(super) enum Patience {
 impl Bucket {
     /// Whether requests of this `priority` must be held back now.
     pub fn limits(&self, priority: Priority) -> bool {
-        let (monitor, now) = (self.shared.sender.monitor(), Instant::now());
-        let (reads, writes) =
-            (monitor.throttling(Direction::Reads), monitor.throttling(Direction::Writes));
+        let of = |direction| *self.shared.sender.monitor().throttling(direction);
+        let now = Instant::now();
         match priority {
-            Priority::Log => writes.is_overloaded(now),
-            Priority::Check => reads.has_limit(now) && reads.has_recent_503(now),
-            Priority::ColdRead => reads.has_limit(now),
-            Priority::Background => reads.has_limit(now) || self.is_fleet_throttled(),
+            Priority::Log => of(Direction::Writes).is_overloaded(now),
+            Priority::Check => {
+                let reads = of(Direction::Reads);
+                reads.has_limit(now) && reads.has_recent_503(now) || self.meets_queue()
+            }
+            Priority::ColdRead => of(Direction::Reads).has_limit(now),
+            Priority::Background => self.is_short(),
         }
     }
 
     /// The average time to leave between two reads of this `priority`, if there is a limit.
     pub fn pace(&self, priority: Priority) -> Option<Duration> {
-        let (monitor, now) = (self.shared.sender.monitor(), Instant::now());
-        let reads = monitor.throttling(Direction::Reads);
-        let Some(for_cold_reads) = reads.fetch_interval(now) else {
-            return (priority == Priority::Log && monitor.is_queueing())
-                .then_some(MAX_STRETCHED_GAP);
-        };
-        Some(match (priority, reads.is_overloaded(now)) {
+        let now = Instant::now();
+        let reads = *self.shared.sender.monitor().throttling(Direction::Reads);
+        let for_cold_reads = reads.fetch_interval(now);
+        let is_overloaded = for_cold_reads.is_some() && reads.is_overloaded(now);
+        let pace = match (priority, is_overloaded) {
             (Priority::Log, false) => MAX_STRETCHED_GAP,
             (Priority::Log, true) => 2 * MAX_STRETCHED_GAP,
             (Priority::Check, false) => CHECK_READ_INTERVAL,
             (Priority::Check, true) => OVERLOADED_CHECK_READ_INTERVAL,
-            (Priority::ColdRead | Priority::Background, _) => for_cold_reads,
-        })
+            (Priority::ColdRead | Priority::Background, _) => return for_cold_reads,
+        };
+        (for_cold_reads.is_some() || self.meets_queue()).then_some(pace)
     }
 
     /// The reads a second that the store serves this process, if it has been short of them for a
@@ -109,48 +107,6 @@ impl Bucket {
         both.iter().any(|it| it.is_throttling(now) && it.is_severe(now))
     }
 
-    /// Whether requests for tides or segments have lately met a growing queue.
-    pub fn is_queueing(&self) -> bool {
-        self.shared.sender.monitor().is_queueing()
-    }
-
-    /// Whether requests for tides or segments keep being answered late, and no slow link explains that.
-    pub fn are_answers_late(&self) -> bool {
-        !self.is_link_slow() && self.shared.sender.monitor().are_answers_late()
-    }
-
-    /// Notes that most replicas report a queue or late answers. For this `time`, the store then counts as
-    /// [queueing](Self::is_queueing).
-    pub fn note_slow_for_all(&self, time: Duration) {
-        self.shared.sender.monitor().slow_for_all_until = Some(Instant::now() + time);
-    }
-
-    /// Whether that time lasts. Another place would then answer no sooner.
-    pub fn is_slow_for_all(&self) -> bool {
-        self.shared.sender.monitor().is_slow_for_all()
-    }
-
-    /// The least time between two tides, pushes or repeated probes. It is zero unless the store
-    /// queues, or reads have just become slower. No request should then be sent that only saves time.
-    pub fn queue_gap(&self) -> Duration {
-        let monitor = self.shared.sender.monitor();
-        match monitor.is_queueing() {
-            true => (2 * monitor.latency_rise()).clamp(MAX_STRETCHED_GAP, MAX_QUEUE_GAP),
-            false => monitor.read_latency_rise().min(MAX_STRETCHED_GAP),
-        }
-    }
-
-    /// Whether the latest tide said that the store is throttling the fleet.
-    pub(super) fn is_fleet_throttled(&self) -> bool {
-        self.database.is_throttled.load(Relaxed)
-    }
-
-    /// Notes whether the latest tide says that the store is throttling most of the `replicas`.
-    pub fn set_fleet_throttled(&self, is_throttled: bool, replicas: usize) {
-        self.database.is_throttled.store(is_throttled, Relaxed);
-        self.shared.sender.monitor().set_fleet_throttled(is_throttled.then_some(replicas));
-    }
-
     /// This client, but it repeats a throttled GET or HEAD for up to ten seconds.
     pub fn persistent(&self) -> Self {
         Self { patience: self.patience.max(Patience::Persistent), ..self.clone() }
@@ -161,11 +117,24 @@ impl Bucket {
         Self { patience: Patience::Periodic, ..self.clone() }
     }
 
-    async fn wait_for_turn(&self) {
+    /// Waits until a check that safety needs may send so many `reads`. That takes no time unless the store
+    /// is short, and is never refused.
+    pub async fn wait_for_turn(&self, reads: u32) {
+        if self.is_short() {
+            let unpaid = (0..reads).filter(|_| !self.try_repeat(Priority::Check)).count();
+            self.take_turns(unpaid as u32).await;
+        }
+    }
+
+    async fn take_turns(&self, count: u32) {
+        if count == 0 {
+            return;
+        }
         let (mut last_turn, now) = (self.shared.sender.check_turn.lock().await, Instant::now());
-        if let Some(pace) = self.pace(Priority::Check) {
+        if self.is_short() {
+            let pace = self.pace(Priority::Check).unwrap_or(CHECK_READ_INTERVAL);
             let burst = if pace == CHECK_READ_INTERVAL { CHECK_BURST } else { 0 };
-            let turn = now.checked_sub(burst * pace).unwrap_or(now).max(*last_turn) + pace;
+            let turn = now.checked_sub(burst * pace).unwrap_or(now).max(*last_turn) + count * pace;
             sleep_until(turn).await;
             *last_turn = turn;
         }
@@ -178,8 +147,8 @@ impl Bucket {
     ) -> Result<T> {
         let mut first_sent = None;
         loop {
-            if self.patience == Patience::Periodic && self.limits(Priority::ColdRead) {
-                self.wait_for_turn().await;
+            if self.patience == Patience::Periodic && self.pace(Priority::Check).is_some() {
+                self.take_turns(1).await;
             }
             let deadline = *first_sent.get_or_insert_with(Instant::now) + MAX_RETRY_TIME;
             let may_repeat = || self.patience != Patience::Usual && Instant::now() < deadline;

@@ -18,6 +18,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
+use super::decaying_count::DecayingCount;
 use super::throttling::SHORTAGE_TIMEOUT;
 
 const GROUPS: usize = 4;
@@ -38,9 +39,8 @@ const RISE_ANSWERS: usize = 8;
 const MIN_RISE: Duration = Duration::from_millis(100);
 const RISE_TIME: Duration = Duration::from_secs(4);
 
-/// An answer is late if it takes this much longer than the round trips of a new connection and a request.
-const LATE_MARGIN: Duration = Duration::from_millis(500);
-const LATE_ROUND_TRIPS: u32 = 3;
+/// Any store has a few slow requests. Late answers count only from this share on.
+const MIN_LATE_SHARE: f64 = 0.05;
 /// Late answers must keep coming for this long. After one pause of the store or of this process, they
 /// come all at once.
 const MIN_LATE_TIME: Duration = Duration::from_secs(1);
@@ -53,8 +53,10 @@ struct Sample {
 }
 
 /// The latest latencies of one process's reads, or of its small writes.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub(super) struct Queueing {
+    answers: DecayingCount,
+    late_answers: DecayingCount,
     samples: VecDeque<Sample>,
     last_growth: Option<Instant>,
     /// When the first and the latest of a series of late answers came.
@@ -66,13 +68,29 @@ pub(super) struct Queueing {
 }
 
 impl Queueing {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            answers: DecayingCount::zero(now),
+            late_answers: DecayingCount::zero(now),
+            samples: VecDeque::new(),
+            last_growth: None,
+            late: None,
+            latest: Default::default(),
+            medians: VecDeque::new(),
+        }
+    }
+
     /// Notes the answer to an attempt that was sent at `sent`. The fastest answers take `min_rtt`.
-    pub fn on_answer(&mut self, sent: Instant, now: Instant, min_rtt: Duration) {
+    pub fn on_answer(&mut self, sent: Instant, now: Instant, min_rtt: Duration, is_late: bool) {
         let took = now - sent;
         self.latest.rotate_right(1);
         self.latest[0] = took;
-        if took > LATE_ROUND_TRIPS * min_rtt + LATE_MARGIN {
-            self.late = Some((self.late_series(now).map_or(now, |(first, _)| first), now));
+        self.answers.add(now);
+        if is_late {
+            self.late_answers.add(now);
+            if self.late_answers.count >= MIN_LATE_SHARE * self.answers.count {
+                self.late = Some((self.late_series(now).map_or(now, |(first, _)| first), now));
+            }
         }
 
         let next_sample = |last: &Sample| {
@@ -160,10 +178,11 @@ mod tests {
         };
         let mut requests = Vec::from_iter((0..60_000).map(request));
         requests.sort_by(|a, b| a.1.total_cmp(&b.1));
-        let (mut queueing, start) = (Queueing::default(), Instant::now());
+        let (mut queueing, start) = (Queueing::new(Instant::now()), Instant::now());
         let at = move |seconds| start + Duration::from_secs_f64(seconds);
         requests.into_iter().filter(move |&(sent, answered)| {
-            queueing.on_answer(at(sent), at(answered), Duration::from_millis(20));
+            let is_late = answered - sent > 0.56;
+            queueing.on_answer(at(sent), at(answered), Duration::from_millis(20), is_late);
             shows(&queueing, at(answered))
         })
     }

@@ -24,7 +24,7 @@ static GARBAGE: Bytes = Bytes::from_static(&[0; 2 * Seal::SIZE as usize]);
 /// Whether this process would do better than a gatherer whose offer names `logs`.
 pub(super) async fn can_accept_offer(bucket: &Bucket, header: &TideHeader, logs: &[LogId]) -> bool {
     !bucket.has_read_trouble()
-        && !bucket.are_answers_late()
+        && !bucket.is_slow()
         && futures::join!(can_read(bucket, header, logs), can_store_tides(bucket)) == (true, true)
 }
 

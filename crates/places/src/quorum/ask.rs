@@ -8,18 +8,13 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::OptionFuture;
+use futures::future::{FusedFuture, OptionFuture};
+use tidemark_bucket::timing::REPEAT_POLL_INTERVAL;
 use tidemark_bucket::{Error, Result};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::round::{Event, Rest, Round, State};
 use super::{Kind, Place, Quorum, Subset};
-
-/// A place that was not asked at first is asked once the others have taken this much longer than a
-/// round trip.
-const HEDGE_MARGIN: Duration = Duration::from_millis(250);
-/// A second timer follows that one. A process that was short of CPU reads its sockets meanwhile.
-const HEDGE_DELAY: Duration = Duration::from_millis(50);
 
 /// The answers to one request, by the index of each place.
 #[derive(Debug)]
@@ -117,7 +112,8 @@ impl Quorum {
     }
 
     /// As [`Self::ask_until`], but asks only the places in `first`, or the nearest that make two.
-    /// The rest are a hedge, for when those fail, are slow, or give answers that do not `suffice`.
+    /// The rest are a hedge, for when those fail, or give answers that do not `suffice`. They are also
+    /// asked when those are late, as far as the [budget](super::repeats) allows.
     pub async fn ask_first<T, F>(
         &self,
         kind: Kind,
@@ -165,22 +161,23 @@ impl Quorum {
         let mut round = Round::new(self.clone(), kind);
         let mut order = self.nearest(kind);
         order.sort_by_cached_key(|it| (it.is_silent(kind), !first.contains(it.index())));
-        let mut farthest = Duration::ZERO;
+        let mut late_after = Duration::ZERO;
         for (rank, &place) in order.iter().enumerate() {
             let is_silent = place.is_silent(kind);
             let is_wanted = first.contains(place.index()) && (!is_silent || insists(place));
             if rank < self.majority() || is_wanted {
-                farthest = farthest.max(place.distance());
+                late_after = late_after.max(place.late_after());
                 round.send(place, &request);
             } else if is_silent && place.take_trial(kind) {
                 round.send(place, &request);
             }
         }
-        let hedge_at = Instant::now() + farthest + HEDGE_MARGIN;
+        // A process that was short of CPU reads its sockets between these two timers.
+        let hedge_at = Instant::now() + late_after.saturating_sub(REPEAT_POLL_INTERVAL);
         let mut hedge_timer = pin!(
             async {
                 sleep_until(hedge_at).await;
-                sleep(HEDGE_DELAY).await;
+                sleep(REPEAT_POLL_INTERVAL).await;
             }
             .fuse()
         );
@@ -190,9 +187,15 @@ impl Quorum {
             let held_back = order.iter().find(|it| round.state(it) == State::HeldBack);
             let needs_hedge = first_error.is_some() || round.count(State::Waiting) == 0;
             let timer = hedge_timer.as_mut();
+            let awaited = order.iter().filter(|it| round.state(it) == State::Waiting);
+            let awaited = Subset::from_iter(awaited.map(|it| it.index()));
             let hedge = held_back.map(|&place| async move {
                 if !needs_hedge {
-                    timer.await;
+                    if !timer.is_terminated() {
+                        timer.await;
+                    }
+                    let is_move = || self.places_in(awaited).any(|it| it.is_silent(kind));
+                    place.until_may_repeat(kind, is_move).await;
                 }
                 place
             });

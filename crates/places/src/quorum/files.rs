@@ -122,7 +122,8 @@ impl Quorum {
         let (own, mut unasked) = (self.own(), self.nearest(kind));
         let spills = self.spill_rate().is_some_and(|rate| own.take_spill(rate));
         unasked.sort_by_key(|it| spills && (it.index() == own.index() || it.is_silent(kind)));
-        let mut reads = FuturesUnordered::from_iter([read(unasked.remove(0))]);
+        let first = unasked.remove(0);
+        let mut reads = FuturesUnordered::from_iter([read(first)]);
         let is_trial = own.is_silent(kind) && own.take_trial(kind);
         if is_trial {
             reads.extend(unasked.extract_if(.., |it| it.index() == own.index()).map(read));
@@ -132,11 +133,14 @@ impl Quorum {
             if reads.is_empty() && !unasked.is_empty() {
                 reads.push(read(unasked.remove(0)));
             }
-            let patience = unasked.first().map(|next| patience_for(next.distance()));
+            let hedge = unasked.first().copied().map(async |next| {
+                until_late(patience_for(next.distance()), &watch).await;
+                next.until_may_repeat(kind, || first.is_silent(kind)).await;
+            });
             let (place, result) = tokio::select! {
                 biased;
                 Some(answer) = reads.next() => answer,
-                Some(()) = OptionFuture::from(patience.map(|it| until_late(it, &watch))) => {
+                Some(()) = OptionFuture::from(hedge) => {
                     reads.push(read(unasked.remove(0)));
                     continue;
                 }

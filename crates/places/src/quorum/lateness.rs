@@ -9,14 +9,12 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use tidemark_bucket::DownloadWatch;
+use tidemark_bucket::timing::LATE_MARGIN;
 use tokio::time::{Instant, sleep};
 
 use super::outage::DOWN_AFTER;
 use super::{Kind, Place};
 
-/// The last place is late this long after the others have answered, besides its own round trip and
-/// the time that they took.
-const LATE_MARGIN: Duration = Duration::from_millis(300);
 /// A place that is known to be silent gets this long in all, besides its round trip.
 const SILENT_MARGIN: Duration = Duration::from_millis(150);
 /// The most that the others' time adds. More is probably a pause of this process.
@@ -49,7 +47,7 @@ impl Transfer {
 }
 
 /// Returns when `last` is late with its `transfer`. The other places have just answered, which `took`
-/// them this long.
+/// them this long. It gets that time again, its own round trip and [`LATE_MARGIN`].
 pub(super) fn until_late(
     last: &Place,
     kind: Kind,

@@ -43,6 +43,7 @@ mod outage;
 mod place;
 mod refill;
 mod register;
+mod repeats;
 mod replace;
 mod round;
 mod signals;

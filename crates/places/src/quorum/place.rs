@@ -10,6 +10,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tidemark_bucket::timing::LATE_MARGIN;
 use tidemark_bucket::{Bucket, ObjectKey, Pressure};
 use tokio::time::Instant;
 
@@ -177,6 +178,11 @@ impl Place {
         measured.map_or(UNKNOWN_DISTANCE, |it| it.min(MAX_DISTANCE))
     }
 
+    /// A small request to the place is late once it has taken this long.
+    pub fn late_after(&self) -> Duration {
+        self.distance() + LATE_MARGIN
+    }
+
     /// Whether the place is silent for this `kind` of request. It is for every kind if it has
     /// answered nothing since a GET that failed, so that a dead place is waited for only once.
     pub fn is_silent(&self, kind: Kind) -> bool {
@@ -202,7 +208,7 @@ impl Place {
     /// shortage.
     pub(super) fn is_only_late(&self, kind: Kind) -> bool {
         let last_write = self.bucket.last_write();
-        let is_short = self.is_throttling() || self.bucket.is_queueing();
+        let is_short = self.is_throttling() || self.bucket.meets_queue();
         let state = &self.shared.kinds.lock()[kind as usize];
         state.failure.is_some_and(|it| last_write > Some(it.sent))
             && Arc::strong_count(&state.in_flight) <= MAX_LATE_IN_FLIGHT

@@ -37,7 +37,7 @@ impl TokenBucket {
 
 const BASE_CAPACITY: f64 = 32.0;
 const BASE_PER_SECOND: f64 = 8.0;
-/// Enough to replace the connections that the store closes after 100 requests.
+/// Enough to replace the connections that are retired before the store's limit of 100 requests.
 const BASE_PER_ANSWER: f64 = 0.02;
 /// Enough for a gatherer that takes over 1,500 logs. A smaller fleet uses less of it, because the
 /// gatherer limits its probes in flight by the number of logs.
@@ -72,8 +72,9 @@ impl ConnectionBudget {
         }
     }
 
-    pub fn answered(&mut self) {
-        self.base.add(BASE_PER_ANSWER);
+    /// Notes an answer. If that `is_last` on its connection, as a 503 may be, a new one adds no load.
+    pub fn answered(&mut self, is_last: bool) {
+        self.base.add(if is_last { 1.0 } else { BASE_PER_ANSWER });
     }
 
     pub fn take(&mut self, store: &StoreEstimates) -> bool {

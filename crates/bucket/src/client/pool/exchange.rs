@@ -168,7 +168,7 @@ impl Exchange {
             pool.counters.get().classes[*class as usize].handshake_waits.increment(1);
         }
         let mut state = pool.state.lock();
-        state.groups[*class as usize].budget.answered();
+        state.groups[*class as usize].budget.answered(is_last);
         state.store.answered(head.status, conn_state.requests, is_last);
         if self.is_read {
             state.store.read_answered(now - self.sent, self.was_established);

@@ -22,9 +22,8 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use super::class::RequestClass;
+use super::decaying_count::{DECAY_TIME, DecayingCount};
 
-/// The time constant of the exponential decay with which requests are counted.
-const DECAY_TIME: Duration = Duration::from_secs(2);
 /// A store sends an occasional 503 at any load. Below this share they are ignored.
 const THROTTLED_SHARE: f64 = 0.01;
 /// The store is overloaded if it throttles this share of requests.
@@ -72,28 +71,6 @@ pub enum Pressure {
     Confirmed,
 }
 
-/// A count of events in which each event fades exponentially.
-#[derive(Clone, Copy)]
-struct DecayingCount {
-    count: f64,
-    at: Instant,
-}
-
-impl DecayingCount {
-    fn get(self, now: Instant) -> f64 {
-        self.count * (-(now - self.at).div_duration_f64(DECAY_TIME)).exp()
-    }
-
-    /// Events a second.
-    fn rate(self, now: Instant) -> f64 {
-        self.get(now) / DECAY_TIME.as_secs_f64()
-    }
-
-    fn add(&mut self, now: Instant) {
-        *self = Self { count: self.get(now) + 1.0, at: now };
-    }
-}
-
 /// A series of 503s that have followed each other closely.
 #[derive(Clone, Copy)]
 struct Episode {
@@ -139,7 +116,7 @@ pub(super) struct Throttling {
 
 impl Throttling {
     pub fn new(now: Instant) -> Self {
-        let zero = DecayingCount { count: 0.0, at: now };
+        let zero = DecayingCount::zero(now);
         Self {
             served: zero,
             fetches: zero,

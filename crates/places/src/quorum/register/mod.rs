@@ -249,7 +249,7 @@ impl Quorum {
     ) -> Result<Option<Promise>> {
         let is_ours = votes.key == ObjectKey::Vote(self.version);
         let votes = if is_ours { votes } else { self.read_votes().await? };
-        let votes = self.wait_for_turn(votes, priority).await?;
+        let votes = self.wait_for_turn_to_swap(votes, priority).await?;
         self.promise_now(votes, priority, Duration::ZERO, can_follow, || ()).await
     }
 
@@ -390,7 +390,7 @@ impl Quorum {
     }
 
     /// Returns later votes if another swap, of at least this `priority`, is between its steps.
-    async fn wait_for_turn(&self, mut votes: Votes, priority: u8) -> Result<Votes> {
+    async fn wait_for_turn_to_swap(&self, mut votes: Votes, priority: u8) -> Result<Votes> {
         let mut awaited = None::<(Ballot, Instant)>;
         while let Some(rival) =
             rules::unfinished(votes.intact()).filter(|it| it.priority >= priority)

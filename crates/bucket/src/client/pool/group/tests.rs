@@ -125,7 +125,7 @@ fn a_store_that_stays_slow_or_silent_gets_few_new_connections() {
                 let Taken { conn_state, ticket, .. } = taken;
                 model.store.answered(StatusCode::OK, 1, false);
                 model.store.timed_read(TICK * latency_ticks as u32, true);
-                model.group.budget.answered();
+                model.group.budget.answered(false);
                 model.group.release(
                     ticket,
                     Some(((), ConnectionState { idle_since: model.now, ..conn_state })),
