@@ -216,16 +216,13 @@ impl Places {
 
     /// Whether the home [is short](Bucket::is_short), or two places of a quorum are.
     pub fn is_short(&self) -> bool {
-        self.holds_for_most(Bucket::is_short)
+        self.quorum().map_or_else(|| self.home().is_short(), Quorum::is_short)
     }
 
-    /// Whether the home [is slow](Bucket::is_slow) for this process, or two places of a quorum are.
+    /// Whether the home [is slow](Bucket::is_slow) for this process. In a quorum that is its own place, in
+    /// which a delay shows soonest, or else both others.
     pub fn is_slow(&self) -> bool {
-        self.holds_for_most(Bucket::is_slow)
-    }
-
-    fn holds_for_most(&self, holds: fn(&Bucket) -> bool) -> bool {
-        2 * self.deciding_places().filter(|it| holds(it)).count() > self.deciding_places().count()
+        self.home().is_slow() || self.deciding_places().filter(|it| it.is_slow()).count() > 1
     }
 
     /// The [gap](Bucket::queue_gap) that the home needs, or two places of a quorum.

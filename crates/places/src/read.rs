@@ -1,7 +1,8 @@
 //! Reading snapshot files in the process's own region (rule M3 in `docs/protocol.md`).
 //!
 //! This is a hedged request across places. The mirror is asked first. The home is asked too if the
-//! mirror fails, or has not answered by the time that the home would have. Only bytes that pass their
+//! mirror fails, or has not answered by the time that the home would have. The latter takes a token
+//! from the home's budget for repeats, unless the mirror is silent. Only bytes that pass their
 //! checksums are taken from a mirror: every error that a reader sees is the home's.
 
 use std::ops::Range;
@@ -12,6 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{join_all, select_ok};
 use tidemark_bucket::sst::{Sst, SstStore};
+use tidemark_bucket::timing::REPEAT_POLL_INTERVAL;
 use tidemark_bucket::{Bucket, DownloadWatch, Error, FileName, ObjectKey, Priority, Result};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -190,10 +192,14 @@ impl Places {
                     Ok(found) => return Ok(found),
                     Err(reason) => return far(reason).await,
                 },
-                () = until_late(self.patience(), &watch) => {
+                () = async {
+                    until_late(self.patience(), &watch).await;
                     mirror.record_read(sent, Some(&late()));
-                    Fallback::Slow
-                }
+                    let is_move = || mirror.health.lock().silence.is_silent();
+                    while !is_move() && !self.home().try_repeat(Priority::ColdRead) {
+                        sleep(REPEAT_POLL_INTERVAL).await;
+                    }
+                } => Fallback::Slow,
             },
         };
         let timely = (reason != Fallback::Slow).then_some(sent);

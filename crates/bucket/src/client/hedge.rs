@@ -80,6 +80,8 @@ pub(super) struct Sender {
     small_writes: Mutex<SmallWrites>,
     /// See [`MAX_SMALL_SIZE`].
     was_large_upload_slow: AtomicBool,
+    /// Whether each PUT of a tide is sent twice at once. Every replica waits for it, and there are few.
+    pub doubles_tides: AtomicBool,
     pub downloads: Downloads,
     pub credentials: Arc<CredentialFlags>,
     retries_while_throttled: AtomicBool,
@@ -96,6 +98,7 @@ impl Sender {
             timeout_doublings: 0.into(),
             small_writes: Mutex::default(),
             was_large_upload_slow: false.into(),
+            doubles_tides: false.into(),
             downloads: Downloads::default(),
             credentials: Arc::default(),
             retries_while_throttled: false.into(),
@@ -221,7 +224,7 @@ impl Sender {
             let answer = result.inspect_err(|error| self.note_failure(class, error, sent))?;
             DownloadWatch::note_step();
             let mut monitor = self.monitor();
-            if monitor.answered(class, size, sent) && is_hedge {
+            if monitor.answered(class, size, [began, sent]) && is_hedge {
                 monitor.repeats(class.direction()).on_win();
             }
             Ok(answer)
@@ -231,6 +234,9 @@ impl Sender {
         // No hedge replaces another, since the oldest may have taken effect. This allocates nothing
         // until there is one.
         let mut hedges = None::<FuturesUnordered<_>>;
+        if class == RequestClass::TideWrite && self.doubles_tides.load(Ordering::Relaxed) {
+            hedges.get_or_insert_default().push(timed(false));
+        }
         let (mut failures, mut repeats, mut last_sent, mut next) = (0, 0, began, began + delay);
         loop {
             let result = tokio::select! {

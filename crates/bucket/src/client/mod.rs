@@ -401,6 +401,12 @@ impl Bucket {
         self.min_rtt() < race::MAX_POLLING_RTT
     }
 
+    /// Whether a noticeable share of recent answers came much later than usual, in a store that is not short.
+    pub fn is_erratic(&self) -> bool {
+        let is_erratic = self.shared.sender.monitor().is_erratic();
+        is_erratic && self.has_room()
+    }
+
     /// Whether the store has just throttled any of this process's reads.
     pub fn was_read_throttled(&self) -> bool {
         self.shared.sender.monitor().throttling(Direction::Reads).has_recent_503(Instant::now())

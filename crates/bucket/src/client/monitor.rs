@@ -26,6 +26,12 @@ const HANDSHAKE_ROUND_TRIPS: u32 = 2;
 /// A store that is slower than this, apart from its distance, is late even if that has become usual.
 const MAX_USUAL_SERVICE_TIME: Duration = Duration::from_millis(200);
 
+/// An answer is an outlier if it takes this much longer than the median of its class.
+const OUTLIER_MARGIN: Duration = Duration::from_millis(50);
+/// The store is erratic if this share of about the last `OUTLIER_SAMPLES` answers were outliers.
+const ERRATIC_SHARE: f64 = 0.004;
+const OUTLIER_SAMPLES: f64 = 1000.0;
+
 /// The PUT of an SST is slow if it takes `SLOW_READ` longer than at this many bytes a millisecond.
 const SLOW_FILE_BYTES_PER_MS: usize = 200;
 /// Such PUTs count as slow if this many of the last eight were.
@@ -61,6 +67,8 @@ pub(super) struct Monitor {
     slow_file_puts: u8,
     /// How long the latest reads of SSTs have waited for their first byte, with all attempts.
     pub file_reads: LatencyWindow,
+    outlier_share: f64,
+    last_was_outlier: bool,
     /// How long the last large upload showed no progress before it was answered.
     pub upload_quiet_time: Duration,
     /// The extra PUTs that each segment has paid for.
@@ -83,6 +91,8 @@ impl Monitor {
             was_delete_slow: false,
             slow_file_puts: 0,
             file_reads: LatencyWindow::new(FILE_READ_SAMPLES),
+            outlier_share: 0.0,
+            last_was_outlier: false,
             upload_quiet_time: Duration::ZERO,
             extra_segment_puts: 0,
         }
@@ -122,6 +132,10 @@ impl Monitor {
         self.slow_file_puts.count_ones() >= SLOW_FILE_PUTS
     }
 
+    pub fn is_erratic(&self) -> bool {
+        self.outlier_share >= ERRATIC_SHARE
+    }
+
     pub fn throttling(&self, direction: Direction) -> &Throttling {
         &self.directions[direction as usize].throttling
     }
@@ -146,10 +160,20 @@ impl Monitor {
         usual + HANDSHAKE_ROUND_TRIPS * min_rtt + LATE_MARGIN
     }
 
-    /// Records the answer to an attempt that was sent at `sent` with `size` bytes. Returns whether it
-    /// was timely.
-    pub fn answered(&mut self, class: RequestClass, size: usize, sent: Instant) -> bool {
-        let now = Instant::now();
+    /// Records the answer to an attempt that was sent at `sent` with `size` bytes, and returns whether it
+    /// was timely. The request's first attempt was at `began`.
+    pub fn answered(
+        &mut self,
+        class: RequestClass,
+        size: usize,
+        [began, sent]: [Instant; 2],
+    ) -> bool {
+        let (now, median) = (Instant::now(), self.median(class));
+        let is_outlier = now - began > median + OUTLIER_MARGIN;
+        // A pause of this process delays many answers in a row, and counts only once.
+        let counts = !std::mem::replace(&mut self.last_was_outlier, is_outlier) && is_outlier;
+        self.outlier_share += (f64::from(counts) - self.outlier_share) / OUTLIER_SAMPLES;
+
         let took = now - sent;
         self.latencies[class as usize].record(took);
         // The minimum rises slowly, so that a path which has become permanently longer is accepted.
@@ -162,6 +186,9 @@ impl Monitor {
         direction.throttling.on_served(class, now);
         if !is_late && !direction.throttling.is_throttling(now) {
             direction.repeats.on_timely_answer(sent, direction.throttling.recently_served());
+        }
+        if took <= median {
+            direction.repeats.on_quick_answer(sent);
         }
         if class.delays_writes() && size <= MAX_SIZE_FOR_QUEUEING {
             direction.queueing.on_answer(sent, now, min_rtt, is_late);
@@ -219,7 +246,7 @@ mod tests {
         for number in 0..2000 {
             sleep(Duration::from_millis(10)).await;
             match outcome(number).map(|ms| Instant::now() - Duration::from_millis(ms)) {
-                Some(sent) => drop(monitor.answered(RequestClass::TideRead, 0, sent)),
+                Some(sent) => _ = monitor.answered(RequestClass::TideRead, 0, [sent; 2]),
                 None => monitor.throttled(RequestClass::TideRead, Instant::now()),
             }
         }
@@ -228,6 +255,23 @@ mod tests {
 
     fn is_throttling(monitor: &Monitor, direction: Direction) -> bool {
         monitor.throttling(direction).is_throttling(Instant::now())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_tail_is_erratic_and_a_rare_pause_of_this_process_is_not() {
+        assert!(after_reads(|n| Some(if n % 100 == 0 { 800 } else { 300 })).await.is_erratic());
+        assert!(!after_reads(|n| Some(if n % 600 < 8 { 400 } else { 300 })).await.is_erratic());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_gatherer_with_thousands_of_answers_a_second_notices_a_slow_tail() {
+        let mut monitor = Monitor::new();
+        for number in 0..3000 {
+            let sent =
+                Instant::now() - Duration::from_millis(if number % 100 == 99 { 580 } else { 80 });
+            monitor.answered(RequestClass::SegmentRead, 0, [sent; 2]);
+        }
+        assert!(monitor.is_erratic());
     }
 
     #[tokio::test(start_paused = true)]

@@ -17,8 +17,9 @@ const MAX_TOKENS: f64 = 32.0;
 const FIRST_TOKENS: f64 = 12.0;
 /// This many tokens are reserved for the requests that delay writes. The rest are *spare*.
 const RESERVED_TOKENS: f64 = 6.0;
-/// A store that has stopped gets only this many repeats, since they would wait behind their originals.
-const MAX_UNANSWERED: u32 = 2;
+/// A repeat is *blind* unless a later request has overtaken its original. It may only wait behind that one
+/// in a store that has stopped, so only this many are sent until one is answered in time.
+const MAX_BLIND: u32 = 2;
 /// One repeat in each such interval needs no token. It finds out whether the store is back.
 const FREE_INTERVAL: Duration = Duration::from_millis(500);
 /// The extra requests of one race may carry this many bytes for each spare token, up to the maximum.
@@ -30,21 +31,27 @@ const MAX_RACE_BYTES: usize = 2 << 20;
 pub(super) struct RepeatBudget {
     tokens: f64,
     last_repeat: Option<Instant>,
-    /// The repeats since the last timely answer.
-    unanswered: u32,
-    /// The latest time at which a request was sent that has had a timely answer.
-    timely_sent: Option<Instant>,
+    /// The blind repeats that have had no timely answer, and when the last was sent.
+    blind: Option<(u32, Instant)>,
+    /// The latest time at which a request was sent that has had a quick answer.
+    quick_sent: Option<Instant>,
 }
 
 impl RepeatBudget {
     pub fn new() -> Self {
-        Self { tokens: FIRST_TOKENS, last_repeat: None, unanswered: 0, timely_sent: None }
+        Self { tokens: FIRST_TOKENS, last_repeat: None, blind: None, quick_sent: None }
     }
 
     /// Notes a timely answer to a request that was `sent`, and is one of so many `recent_answers`.
     pub fn on_timely_answer(&mut self, sent: Instant, recent_answers: f64) {
-        (self.unanswered, self.timely_sent) = (0, self.timely_sent.max(Some(sent)));
+        self.blind.take_if(|(_, last)| sent >= *last);
         self.earn(TOKENS_PER_ANSWER, MAX_TOKENS.max(recent_answers * TOKENS_PER_ANSWER));
+    }
+
+    /// Notes that a request which was `sent` has been answered within the median time. It has overtaken
+    /// all earlier ones that are still in flight.
+    pub fn on_quick_answer(&mut self, sent: Instant) {
+        self.quick_sent = self.quick_sent.max(Some(sent));
     }
 
     /// Notes that a repeat has been answered in time, and before its original.
@@ -68,19 +75,27 @@ impl RepeatBudget {
 
     /// Whether a request that was last `sent` then may be repeated `now`. If so, that is charged.
     pub fn take(&mut self, delays_writes: bool, sent: Instant, now: Instant) -> bool {
-        let is_answering = self.unanswered < MAX_UNANSWERED || self.timely_sent > Some(sent);
-        let is_paid = is_answering && if delays_writes { self.tokens } else { self.spare() } >= 1.0;
+        let is_overtaken = self.quick_sent > Some(sent);
+        let tokens = if delays_writes { self.tokens } else { self.spare() };
+        let is_paid = tokens >= 1.0 && (is_overtaken || self.blind_repeats() < MAX_BLIND);
         let is_free = self.last_repeat.is_none_or(|last| now - last >= FREE_INTERVAL);
         if is_paid || is_free {
             self.tokens -= f64::from(is_paid);
-            (self.last_repeat, self.unanswered) = (Some(now), self.unanswered.saturating_add(1));
+            self.last_repeat = Some(now);
+            if !is_overtaken {
+                self.blind = Some((self.blind_repeats().saturating_add(1), now));
+            }
         }
         is_paid || is_free
     }
 
+    fn blind_repeats(&self) -> u32 {
+        self.blind.map_or(0, |(count, _)| count)
+    }
+
     /// Whether requests may be sent in advance, before any is late.
     pub fn has_room(&self) -> bool {
-        self.spare() > 0.0 && self.unanswered < MAX_UNANSWERED
+        self.spare() > 0.0 && self.blind_repeats() <= MAX_BLIND
     }
 
     /// The bytes that the extra requests of one race may carry.
@@ -138,9 +153,9 @@ mod tests {
     fn an_outage_leaves_the_tokens_for_the_requests_that_it_has_lost() {
         let (mut budget, lost) = (RepeatBudget::new(), Instant::now());
         let back = lost + STEP * 10_000;
-        (0..10_000).for_each(|step| drop(budget.take(true, lost, lost + STEP * step)));
+        assert_eq!((0..10_000).filter(|&ms| budget.take(true, lost, lost + STEP * ms)).count(), 21);
         assert!(!budget.has_room());
-        budget.on_timely_answer(back, 1.0);
+        budget.on_quick_answer(back);
         assert_eq!((0..99).filter(|_| budget.take(true, lost, back)).count(), 10);
     }
 

@@ -96,7 +96,7 @@ impl Bucket {
         self.shared.sender.monitor().repeats(direction).take(delays_writes, now, now)
     }
 
-    /// Notes that a read which repeats another has been answered in time, and before that one.
+    /// Notes that a read which repeats another has been answered before that one.
     pub fn note_repeat_won(&self) {
         self.shared.sender.monitor().repeats(Direction::Reads).on_win();
     }

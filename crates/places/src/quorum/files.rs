@@ -152,6 +152,9 @@ impl Quorum {
             }
             match result {
                 Ok(found) => {
+                    if !reads.is_empty() && place.index() != first.index() && !is_trial {
+                        place.bucket().note_repeat_won();
+                    }
                     if !own_has_answered && !spills && (is_trial || !own.is_silent(kind)) {
                         own.note_failure(kind, began);
                     }

@@ -68,6 +68,7 @@ mod quorum_tides;
 mod quorum_tides_ahead;
 mod quorum_twins;
 mod random_runs;
+mod repeats;
 mod replay;
 mod restarts;
 mod rollbacks;

@@ -93,7 +93,7 @@ fn a_replica_whose_link_turns_slow_keeps_up_with_the_tides() {
 }
 
 /// Makes twelve writes a second at each replica for `seconds`. Returns the stores' requests a second.
-async fn requests_under_load(world: &World, seconds: u64) -> u64 {
+pub async fn requests_under_load(world: &World, seconds: u64) -> u64 {
     let from = |store| Region::ALL.map(|it| world.bucket(store).traffic_from(it).requests);
     let requests = || Region::ALL.map(from).as_flattened().iter().sum::<u64>();
     let before = requests();
