@@ -36,6 +36,7 @@ The tide gap's dependence on the number of logs is left out, since that number i
 | The prefetch window has come, since the time to catch up followed the number of tides. | one more | [a far replica](bugs/far_replica_replays_too_long.md) |
 | Listings in a drain have come. Without them, a far gatherer's strong reads took 2 s while LIST hung. | 22 | [a strong read behind a lost segment](bugs/strong_read_misses_behind_lost_segment.md) |
 | The throttled start has come, since replicas that started together spent 20 s on tides. | one more | [a throttled start](bugs/throttled_start_replays_too_many_tides.md) |
+| The hedge budget and the allowance of racing PUTs have become the budget for repeats. Queueing has become the shortage, and the gatherer's note that the store is slow for all has gone. | one fewer | [one budget](one-budget.md) |
 
 Two rules that remain have become simpler. CPU shortage (20) has one signal where it had two, and warm-ups (12)
 no longer measure whether slow start matters.

@@ -8,6 +8,8 @@
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -192,24 +194,34 @@ impl Places {
                     Ok(found) => return Ok(found),
                     Err(reason) => return far(reason).await,
                 },
-                () = async {
-                    until_late(self.patience(), &watch).await;
+                () = until_late(self.patience(), &watch) => {
                     mirror.record_read(sent, Some(&late()));
-                    let is_move = || mirror.health.lock().silence.is_silent();
-                    while !is_move() && !self.home().try_repeat(Priority::ColdRead) {
-                        sleep(REPEAT_POLL_INTERVAL).await;
-                    }
-                } => Fallback::Slow,
+                    Fallback::Slow
+                }
             },
         };
         let timely = (reason != Fallback::Slow).then_some(sent);
         let judge = |result| self.judge(mirror, file, timely, result);
-        let mut far = far(reason);
+        let has_failed = AtomicBool::new(false);
+        let mut far = Box::pin(async {
+            let is_free = || {
+                timely.is_some()
+                    || has_failed.load(Relaxed)
+                    || mirror.health.lock().silence.is_silent()
+            };
+            while !is_free() && !self.home().try_repeat(Priority::ColdRead) {
+                sleep(REPEAT_POLL_INTERVAL).await;
+            }
+            far(reason).await
+        });
         tokio::select! {
             biased;
             result = &mut near => match judge(result) {
                 Ok(found) => Ok(found),
-                Err(_) => far.await,
+                Err(_) => {
+                    has_failed.store(true, Relaxed);
+                    far.await
+                }
             },
             result = &mut far => match result {
                 Err(error @ Error::Unreachable(_)) => judge(near.await).or(Err(error)),

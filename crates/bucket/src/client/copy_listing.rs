@@ -16,7 +16,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::format::{Manifest, Seal, TideId, may_be_seal};
-use crate::{Backoff, Bucket, Error, ObjectKey, Priority, Result, generation_marks};
+use crate::{Backoff, Bucket, Error, ObjectKey, Result, generation_marks};
 
 /// How long to wait for a listing of the copies.
 pub(super) const LIST_TIMEOUT: Duration = Duration::from_secs(1);
@@ -65,7 +65,7 @@ impl Bucket {
     pub async fn make_requested_listings(self) {
         loop {
             self.database.pending_listing.added.notified().await;
-            while self.limits(Priority::Background) || self.list_if_pending().await.is_err() {
+            while self.is_throttled() || self.list_if_pending().await.is_err() {
                 RETRY_BACKOFF.wait(self.env()).await;
             }
         }
@@ -87,7 +87,7 @@ impl Bucket {
         let is_opened = self.known_manifest().is_some_and(|(known, _)| known.opened);
         if let Some(pending) = self.pending_listing().filter(|_| is_opened) {
             // A throttled process has not tried yet, and one listing costs less than 30 marks.
-            let is_untried = !pending.is_confirmed && self.limits(Priority::Background);
+            let is_untried = !pending.is_confirmed && self.is_throttled();
             let deadline =
                 if is_untried { Instant::now() + LIST_TIMEOUT } else { pending.deadline };
             if deadline > Instant::now() {

@@ -19,9 +19,13 @@ use crate::{Bucket, Priority};
 impl Bucket {
     /// Whether the store is short of capacity, by this process's requests or by the latest tide.
     pub fn is_short(&self) -> bool {
-        let is_limited =
-            self.shared.sender.monitor().throttling(Direction::Reads).has_limit(Instant::now());
-        is_limited || self.is_slow() || self.fleet_shortage() != 0
+        self.is_throttled() || self.is_slow() || self.fleet_shortage() != 0
+    }
+
+    /// Whether it shows that by 503s. Only those end if enough work waits: a bad link stays slow. So work
+    /// that would wait for as long as the shortage lasts asks this.
+    pub fn is_throttled(&self) -> bool {
+        self.limits(Priority::ColdRead) || self.fleet_shortage() & SendTiming::THROTTLED != 0
     }
 
     /// Whether this process's own requests for tides or segments meet a growing queue, or keep being

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use tidemark_bucket::{Bucket, Error, Priority};
+use tidemark_bucket::{Bucket, Error};
 use tidemark_log::restore_old_seals;
 use tidemark_places::Places;
 use tokio::time::sleep;
@@ -62,7 +62,7 @@ pub(super) async fn scrub_files(places: Places) {
 
 async fn pause(bucket: &Bucket, time: Duration) {
     sleep(time).await;
-    while bucket.limits(Priority::Background) {
+    while bucket.is_throttled() {
         sleep(ROUND_PAUSE).await;
     }
 }

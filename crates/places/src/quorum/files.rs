@@ -133,8 +133,10 @@ impl Quorum {
             if reads.is_empty() && !unasked.is_empty() {
                 reads.push(read(unasked.remove(0)));
             }
+            let mut is_held_back = false;
             let hedge = unasked.first().copied().map(async |next| {
                 until_late(patience_for(next.distance()), &watch).await;
+                is_held_back = true;
                 next.until_may_repeat(kind, || first.is_silent(kind)).await;
             });
             let (place, result) = tokio::select! {
@@ -147,7 +149,10 @@ impl Quorum {
                 else => break,
             };
             if !matches!(result, Err(Error::Unreachable(_) | Error::Misconfigured(_))) {
-                place.note_answer(kind);
+                // An answer that a hedge would have beaten must not end a silence that is forming.
+                if !is_held_back {
+                    place.note_answer(kind);
+                }
                 own_has_answered |= place.index() == own.index();
             }
             match result {

@@ -86,3 +86,24 @@ impl ConnectionBudget {
         (store.is_healthy() && self.burst.take()) || self.base.take()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use http::StatusCode;
+
+    use super::*;
+
+    #[test]
+    fn a_store_that_throttles_gets_a_new_connection_for_each_that_it_closes() {
+        let (mut budget, mut store) = (ConnectionBudget::new(), StoreEstimates::new());
+        (0..10).for_each(|_| store.answered(StatusCode::SERVICE_UNAVAILABLE, 1, true));
+        while budget.take(&store) {}
+        for (is_last, opened) in [(true, 100), (false, 2)] {
+            let is_opened = |_: &u32| {
+                budget.answered(is_last);
+                budget.take(&store)
+            };
+            assert_eq!((0..100).filter(is_opened).count(), opened);
+        }
+    }
+}
