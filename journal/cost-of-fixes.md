@@ -421,4 +421,13 @@ In the second case a quorum with 4 million rows loses a region.
 | A region is lost: failed attempts | 0, 0, 0 | 1, 0, 0 |
 
 The loss of a region costs 1.1 s more, and so misses the target of 4 s. A takeover now [waits until a bucket is down](quorum-outages.md), which probably explains that.
-**The healthy p99 was far worse in two runs of three, and the cause is not known.** The host's wait does not explain it.
+The healthy p99 was far worse in two runs of three. **That was a mistake in the command:** its `--threads 3` was meant for the replicas, and limited the load generator.
+
+With the generator's own twelve threads, `3a2dad47` and `8e67f48d` ran in turn, four times each. All eight runs count as results, and none had a failed request. The healthy quorum is no slower.
+
+| | `3a2dad47` | `8e67f48d` |
+|---|---|---|
+| Visible p50, ms | 348, 340, 352, 346 | 338, 346, 346, 344 |
+| Visible p99, ms | 449, 440, 465, 461 | 434, 442, 453, 442 |
+| Cores of the replicas | 10.8 to 11.6 | 11.0 to 11.3 |
+| Dollars for a million writes | 0.54 to 0.56 | 0.55 to 0.59 |
