@@ -16,4 +16,4 @@ Less time to read was rejected, since any token could then end another's downloa
 
 **Found by** an independent test of access.
 
-**A bug of the fix.** An independent test found that one stalled client then kept its own token from all huge answers, for as long as it stayed. After 10 s, the token's next answer now ends it (`a_client_that_has_had_its_time_gives_way_to_its_tokens_next_answer`).
+**A bug of the fix.** An independent test found that one stalled client then kept its own token from all huge answers, for as long as it stayed. After 10 s without a read, the token's next answer now ends it (`a_client_that_has_stopped_reading_gives_way_to_its_tokens_next_answer`).

@@ -54,22 +54,24 @@ pub(super) struct SpoolTurn {
 
 /// An answer on the disk.
 struct Spooled {
-    since: Instant,
-    /// The token's next answer takes these from a client that has had its time.
+    /// When its client last asked for a block.
+    last_read: Mutex<Instant>,
+    /// The token's next answer takes these from a client that has stopped reading.
     held: Mutex<Option<(Arc<SpoolFile>, OwnedMutexGuard<()>)>>,
 }
 
 impl SpoolTurn {
     async fn take(&self) -> Option<OwnedMutexGuard<()>> {
         let holder = self.holder.lock().upgrade();
-        if let Some(late) = holder.filter(|it| it.since.elapsed() >= EXHAUSTED_TIMEOUT) {
+        if let Some(late) = holder.filter(|it| it.last_read.lock().elapsed() >= EXHAUSTED_TIMEOUT) {
             late.held.lock().take();
         }
         timeout(WAIT_TIMEOUT, self.turn.clone().lock_owned()).await.ok()
     }
 
     fn hold(&self, file: Arc<SpoolFile>, turn: OwnedMutexGuard<()>) -> Arc<Spooled> {
-        let spooled = Arc::new(Spooled { since: Instant::now(), held: Some((file, turn)).into() });
+        let (last_read, held) = (Instant::now().into(), Some((file, turn)).into());
+        let spooled = Arc::new(Spooled { last_read, held });
         *self.holder.lock() = Arc::downgrade(&spooled);
         spooled
     }
@@ -96,7 +98,7 @@ impl Spool {
     }
 
     /// The same bytes as `body`, with as few as possible in memory. Fails while the client of the token's
-    /// last such answer is still reading it, and has time left.
+    /// last such answer is still reading it.
     pub async fn store(&self, body: Body, token: &TokenUsage) -> Result<Body, Problem> {
         let turn = token.spool_turn().take().await;
         let turn =
@@ -162,6 +164,7 @@ async fn copy_to(file: Arc<SpoolFile>, body: Body, spooled: Arc<Spooled>) -> Bod
         blocks.push(written);
     }
     let stored = stream::iter(blocks).then(move |block| {
+        *spooled.last_read.lock() = Instant::now();
         let file = spooled.held.lock().as_ref().map(|(file, _)| file.clone());
         async move { read(file?, block).await }
     });
@@ -213,7 +216,7 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn a_client_that_has_had_its_time_gives_way_to_its_tokens_next_answer() {
+    async fn a_client_that_has_stopped_reading_gives_way_to_its_tokens_next_answer() {
         let (folder, memory) = (tempfile::tempdir().unwrap(), Budget::new(1));
         let (spool, token) = (Spool::new(folder.path().into(), 64 << 20), TokenUsage::default());
         let unread = spool.store(answer(&memory), &token).await.unwrap();
@@ -222,6 +225,21 @@ mod tests {
         tokio::time::resume();
         assert!(bytes_of(spool.store(answer(&memory), &token).await.unwrap()).await == text());
         assert_eq!((spool.disk.used(), bytes_of(unread).await.len()), (0, 0));
+    }
+
+    #[tokio::test]
+    async fn a_client_that_reads_steadily_keeps_its_answer() {
+        let (folder, memory) = (tempfile::tempdir().unwrap(), Budget::new(1));
+        let (spool, token) = (Spool::new(folder.path().into(), 64 << 20), TokenUsage::default());
+        let mut slow = spool.store(answer(&memory), &token).await.unwrap();
+        for _ in 0..3 {
+            slow.frame().await.unwrap().unwrap();
+            tokio::time::pause();
+            tokio::time::advance(EXHAUSTED_TIMEOUT / 2).await;
+            tokio::time::resume();
+        }
+        assert!(spool.store(answer(&memory), &token).await.is_err());
+        assert!(bytes_of(slow).await == text().slice(3 * BLOCK_SIZE..));
     }
 
     #[tokio::test]
