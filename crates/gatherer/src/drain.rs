@@ -11,7 +11,7 @@
 use std::time::Duration;
 
 use futures::future::OptionFuture;
-use tidemark_bucket::{Error, Priority, Result, Task};
+use tidemark_bucket::{Error, Result, Task};
 use tidemark_crdt::{Position, Seq, TideNo};
 use tidemark_log::{Carried, LogEnd, NoSegment, Search, SegmentReader};
 use tokio::time::{Instant, sleep_until};
@@ -87,7 +87,7 @@ impl LogDrain {
 
     /// Decides when the drain that follows the tide `after` will probe.
     pub fn plan(&mut self, after: TideNo, is_strong: bool) {
-        let is_throttled = self.log.home().limits(Priority::Background);
+        let is_throttled = self.log.home().is_throttled();
         (self.after, self.is_strong) = (after, is_strong);
         (self.look_ahead, self.ends_at) = (None, None);
         if is_strong {

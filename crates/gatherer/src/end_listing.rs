@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use futures::future::OptionFuture;
 use tidemark_bucket::timing::OVERLOADED_GAP;
-use tidemark_bucket::{Priority, Result, Task};
+use tidemark_bucket::{Result, Task};
 use tidemark_crdt::{Position, Seq, TideNo};
 use tidemark_log::{LogEnd, NoSegment, Search, SegmentReader};
 use tokio::time::{Instant, sleep_until};
@@ -83,7 +83,7 @@ impl EndListing {
     pub fn want(&mut self, after: TideNo, is_busy: bool, live_logs: usize) {
         let now = Instant::now();
         let by_fleet = DELAY_PER_LOG * live_logs.saturating_sub(SMALL_FLEET) as u32;
-        self.interval = match self.log.home().limits(Priority::Background) {
+        self.interval = match self.log.home().is_throttled() {
             true if is_busy => THROTTLED_WAIT_FOR_FLOOR,
             true => WAIT_FOR_FLOOR,
             false => by_fleet.min(WAIT_FOR_FLOOR),

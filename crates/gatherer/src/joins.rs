@@ -15,7 +15,7 @@ use futures::FutureExt;
 use futures::future::{join_all, select_all};
 use tidemark_bucket::format::{JoinRequest, TideHeader};
 use tidemark_bucket::timing::{JOIN_POLL_INTERVAL, JOIN_RESEND_INTERVAL, SLOW_READ};
-use tidemark_bucket::{Bucket, Nonce, ObjectKey, Prefix, Priority, Result, Task};
+use tidemark_bucket::{Bucket, Nonce, ObjectKey, Prefix, Result, Task};
 use tidemark_log::{Progress, Trouble, TroubleReport, WITHDRAWN_JOIN, withdraw_joins};
 use tidemark_places::{Places, majority};
 use tokio::sync::watch;
@@ -121,7 +121,7 @@ fn watch_place(bucket: &Bucket, term: Nonce, progress: watch::Receiver<Progress>
                 listed.iter().flatten().filter(|it| it.size > WITHDRAWN_JOIN.len() as u64);
             let mut found: BTreeSet<_> = not_withdrawn.map(|it| it.key).collect();
             known.retain(|&nonce, _| found.contains(&ObjectKey::Join(nonce)));
-            if !is_complete && is_crowded && !bucket.limits(Priority::Background) {
+            if !is_complete && is_crowded && !bucket.is_throttled() {
                 // A replica asks again, so a read that fails only delays it.
                 known.extend(read_overflow(&bucket, &progress).await);
                 found.extend(known.keys().copied().map(ObjectKey::Join));
@@ -134,8 +134,7 @@ fn watch_place(bucket: &Bucket, term: Nonce, progress: watch::Receiver<Progress>
                 let (named, _) = futures::join!(find_without_listing(&bucket, term), sample);
                 found.extend(successes(named, &mut has_failed));
             }
-            let are_few =
-                found.len() as u64 <= ObjectKey::MAILBOXES && !bucket.limits(Priority::Background);
+            let are_few = found.len() as u64 <= ObjectKey::MAILBOXES && !bucket.is_throttled();
             let requests = repeat_if_slow(are_few, || read(&bucket, &found, &known));
             let requests = report.watch(&bucket, requests).await;
             let waiting: BTreeMap<_, _> = successes(requests, &mut has_failed).collect();
