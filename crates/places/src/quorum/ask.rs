@@ -194,8 +194,7 @@ impl Quorum {
                     if !timer.is_terminated() {
                         timer.await;
                     }
-                    let is_move = || self.places_in(awaited).any(|it| it.is_silent(kind));
-                    place.until_may_repeat(kind, is_move).await;
+                    self.until_may_ask(place, kind, awaited).await;
                 }
                 place
             });

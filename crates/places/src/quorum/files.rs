@@ -14,7 +14,7 @@ use tidemark_bucket::format::{File, Manifest, may_be_seal};
 use tidemark_bucket::{DownloadWatch, Error, ObjectKey, Priority, Result, decode_download};
 use tokio::time::Instant;
 
-use super::{Kind, Place, Quorum};
+use super::{Kind, Place, Quorum, Subset};
 use crate::read::{ReadLimits, patience_for, until_late};
 use crate::spill::SpillRate;
 
@@ -137,7 +137,7 @@ impl Quorum {
             let hedge = unasked.first().copied().map(async |next| {
                 until_late(patience_for(next.distance()), &watch).await;
                 is_held_back = true;
-                next.until_may_repeat(kind, || first.is_silent(kind)).await;
+                self.until_may_ask(next, kind, Subset::from_iter([first.index()])).await;
             });
             let (place, result) = tokio::select! {
                 biased;

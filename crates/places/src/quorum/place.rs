@@ -186,13 +186,19 @@ impl Place {
     /// Whether the place is silent for this `kind` of request. It is for every kind if it has
     /// answered nothing since a GET that failed, so that a dead place is waited for only once.
     pub fn is_silent(&self, kind: Kind) -> bool {
-        let last_answer = || self.bucket.last_read().max(self.bucket.last_write());
         let kinds = self.shared.kinds.lock();
         let failure =
             |kind: Kind| kinds[kind as usize].failure.filter(|it| it.noted.elapsed() < SILENCE_TTL);
         self.view.is_unsound()
             || failure(kind).is_some()
-            || Kind::GETS.into_iter().filter_map(failure).any(|it| last_answer() < Some(it.sent))
+            || Kind::GETS
+                .into_iter()
+                .filter_map(failure)
+                .any(|it| self.last_answer() < Some(it.sent))
+    }
+
+    pub(super) fn last_answer(&self) -> Option<Instant> {
+        self.bucket.last_read().max(self.bucket.last_write())
     }
 
     /// Notes an answer that came late, and before it was overdue. The place stays silent.

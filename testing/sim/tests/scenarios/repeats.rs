@@ -1,12 +1,13 @@
 //! Slowness does not make a fleet repeat its requests, and a healthy fleet is not slowed.
 
+use futures::future::join_all;
 use tidemark_replica::Hold;
-use tidemark_sim::{Latency, Plan, Region, ReplicaPlan, World};
-use tokio::time::sleep;
+use tidemark_sim::{Cut, Latency, Plan, Region, ReplicaPlan, World};
+use tokio::time::{Instant, sleep};
 
 use crate::queueing::requests_under_load;
 use crate::quorum_takeovers::settle;
-use crate::{millis, run_seeds, secs};
+use crate::{millis, run_seeds, secs, set};
 
 fn fleet() -> Plan {
     let replicas = Region::ALL.repeat(3).into_iter().map(|it| ReplicaPlan::roomy(it, Hold::Hot));
@@ -61,6 +62,28 @@ fn a_healthy_fleet_keeps_its_gaps_although_one_region_has_slow_answers() {
             let tides = world.newest_tide().tide - first;
             assert!(tides >= 190, "{tides} tides in 10 s, with answers that are {delay} ms late");
         }
+        world.heal();
+        world.converge().await
+    });
+}
+
+/// The third place has earned no tokens, and gets all of these segments at once.
+#[test]
+fn the_budget_delays_no_write_that_leaves_a_bucket_which_has_stopped() {
+    run_seeds(0..3, fleet(), async |world| {
+        settle(world).await?;
+        requests_under_load(world, 3).await;
+        let write = async |turn: u64| {
+            sleep(millis(20 * turn)).await;
+            if turn == 50 {
+                world.bucket(Region::UsEast).link().cut_off(Cut::BLACK_HOLE);
+            }
+            let sent = Instant::now();
+            world.client().write(&world.replicas[1], set("a", "sailing")).await.unwrap();
+            sent.elapsed()
+        };
+        let slowest = join_all((0..150).map(write)).await.into_iter().max().unwrap();
+        assert!(slowest < millis(1600), "a write takes {slowest:?}");
         world.heal();
         world.converge().await
     });
