@@ -1,7 +1,7 @@
 # One signal of shortage, and one budget for repeats
 
 **Every hedge, race and request to a further place now draws on one budget, and a queue or late answers count as a shortage.**
-Stores that keep stalling get two thirds of the usual requests, where they got half as many again. The first four seconds of a fault still get up to 1.8 times as many, so the aim of a quarter more is missed there.
+Stores that keep stalling get two thirds of the usual requests, where they got half as many again. The first four seconds of a fault still get up to 1.9 times as many, so the aim of a quarter more is missed there.
 
 ## The problem
 
@@ -37,7 +37,8 @@ These are single runs on virtual time, of `slow_store --replicas 6 --slow 20`. R
 
 **The guess that hedges were most of the rise was wrong.** With the budget alone, over half of it was probes that found a slot free: 870 a second for tides, where there had been 220, and 210 for segments, where there had been 18.
 Longer gaps remove those. But an answer from a far place is late only after 530 or 900 ms, so hardly any replica had late answers from two places.
-The two changes of the last column were not measured apart, and the free move from a place that has stopped came after these runs.
+The two changes of the last column were not measured apart. With the free move from a place that has stopped, which came later, the rows are 64, 163; 76, 192; 63, 135; 52, 106; and 100, 176, with 49 failed writes and a lag of 5.7 s in the third.
+The lag then stayed above twice the usual for up to 7 s after the stalls, since the gaps were still stretched. Before, short stalls left no such trace.
 
 | Healthy, by `visible`: p50 / p99 in ms, dollars for a million writes | Before | Without the erratic store | **With it** |
 |---|---|---|---|
