@@ -7,6 +7,8 @@
 
 use std::time::Duration;
 
+use crate::format::SendTiming;
+
 // PUTs in flight.
 
 /// The segments that a replica stores at once.
@@ -67,6 +69,11 @@ pub const MAX_WRITE_WAIT: Duration = Duration::from_secs(30);
 pub const CUT_OFF_TIMEOUT: Duration = Duration::from_millis(1500);
 /// After this long without a tide, a reader checks a 404 against the manifest (rule R2).
 pub const VERIFY_404_AFTER: Duration = Duration::from_millis(1300);
+/// The tide after one with this `timing` is overdue once none has come for this long.
+pub fn overdue_after(timing: SendTiming) -> Duration {
+    let if_steady = Duration::from_millis(300 + 2 * u64::from(timing.gap_ms));
+    if timing.steady { if_steady } else { VERIFY_404_AFTER }
+}
 /// After this long without a tide or such a check, a 404 no longer shows that a reader is current.
 pub const TRUST_404_FOR: Duration = Duration::from_millis(2500);
 /// Tides are kept this long even if `keep` is shorter. A distant reader that starts from a manifest

@@ -62,6 +62,11 @@ pub(crate) trait SlotSource<T>: Send + Sync {
         let place = self.pacing_place();
         async move { place.head(key).await }.boxed()
     }
+
+    /// As [`Self::size_of`], for a probe that only has to show when the slot is filled.
+    fn calibrate(self: Arc<Self>, key: ObjectKey) -> BoxFuture<'static, Result<Option<u64>>> {
+        self.size_of(key)
+    }
 }
 
 impl<T: Entry> SlotSource<T> for Bucket {

@@ -18,6 +18,9 @@ use super::{Progress, home_checks, quorum_checks};
 
 /// A check does not start sooner than this after the start of the previous one.
 const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// The same for a slot of a quorum that has just been explained. While it is in doubt, no check verifies
+/// its 404, and each only shows that the reader is pulling.
+const MIN_RECHECK_INTERVAL: Duration = Duration::from_millis(650);
 
 /// The result of a check.
 pub(super) enum Finding {
@@ -52,11 +55,19 @@ pub(super) struct Checks {
     /// If that check examines a free slot of the home, the slot and when it was found free.
     examined: Option<(TideId, Instant)>,
     may_start_at: Instant,
+    /// In a quorum, the last miss for which a check has begun, unless that was inconclusive.
+    explained: Option<Miss>,
 }
 
 impl Checks {
     pub fn new(places: Places) -> Self {
-        Self { places, running: None, examined: None, may_start_at: Instant::now() }
+        Self {
+            places,
+            running: None,
+            examined: None,
+            may_start_at: Instant::now(),
+            explained: None,
+        }
     }
 
     /// When the next check may start, unless one is running.
@@ -68,6 +79,7 @@ impl Checks {
     pub async fn next(&mut self) -> Finding {
         let Some(running) = &mut self.running else { return pending().await };
         let finding = running.await;
+        self.explained.take_if(|_| !matches!(finding, Finding::Pulled(..)));
         self.cancel();
         finding
     }
@@ -80,7 +92,13 @@ impl Checks {
     pub fn explain_miss(&mut self, at: Progress, miss: Miss) {
         let slot = TideId { term: at.term, tide: at.header.tide + 1 };
         if let Some(quorum) = self.places.quorum().cloned() {
-            self.start(quorum_checks::explain_miss(quorum, slot, miss));
+            let is_repeated = self.explained.is_some_and(|last| {
+                (last.slot, last.is_absent) == (miss.slot, miss.is_absent)
+                    && miss.sent_at < last.sent_at + MIN_RECHECK_INTERVAL
+            });
+            if !is_repeated && self.start(quorum_checks::explain_miss(quorum, slot, miss)) {
+                self.explained = Some(miss);
+            }
         } else if self.start(home_checks::explain_free(self.home(), at, miss.sent_at)) {
             self.examined = Some((slot, miss.sent_at));
         }

@@ -14,7 +14,7 @@ use tidemark_crdt::TideNo;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
-use crate::tide_source::{Absence, TermSource, TideSources};
+use crate::tide_source::{Absence, Shown, TermSource, TideSources};
 use crate::{Found, Log, PrefetchBudget, Tail};
 
 /// The range of the limit on the tides that are fetched at once. Each needs a connection of its
@@ -60,9 +60,11 @@ pub(super) struct Cursor {
     unproven: VecDeque<(Tide, Option<Instant>)>,
     /// The search for a proof of the first of those.
     proof: Option<BoxFuture<'static, ()>>,
-    /// The searches for the next few, and the last tide that has had one. A new term's backlog reaches
-    /// its second place all at once, and a round trip for each tide would then add seconds.
+    /// The searches for the next few, and the last tide that has had one. They begin once a search has been
+    /// quicker than the acknowledgements, since a round trip for each tide would then add seconds.
     later_proofs: (FuturesUnordered<BoxFuture<'static, ()>>, TideNo),
+    /// The look for the next term, while a slot has a seal.
+    successor: Option<BoxFuture<'static, ()>>,
 }
 
 impl Cursor {
@@ -72,7 +74,6 @@ impl Cursor {
             (sources.of_term(head.term), PrefetchBudget::new(memory));
         let window = if source.pacing_place().is_far() { FAR_FIRST_WINDOW } else { 1 };
         let tail = tail(&source, head, &budget).with_window(window);
-        let (unproven, proof, later_proofs) = Default::default();
         Self {
             sources,
             term: head.term,
@@ -80,9 +81,10 @@ impl Cursor {
             absences,
             tail,
             budget,
-            unproven,
-            proof,
-            later_proofs,
+            unproven: VecDeque::new(),
+            proof: None,
+            later_proofs: Default::default(),
+            successor: None,
         }
     }
 
@@ -105,6 +107,7 @@ impl Cursor {
     ) {
         (self.term, (self.source, self.absences)) = (head.term, self.sources.of_term(head.term));
         self.tail = widen(tail(&self.source, head, &self.budget), &self.tail);
+        self.successor = None;
         (self.unproven, self.proof, self.later_proofs) = Default::default();
     }
 
@@ -146,13 +149,22 @@ impl Cursor {
             }
             if !self.unproven.is_empty() && self.proof.is_none() {
                 self.proof = Some(self.source.clone().find_proof(head.tide));
-                self.seek_later_proofs();
             }
+            let is_sealed = |slot| self.source.first_sealed(slot).is_some();
+            if self.successor.is_none() && (is_sealed(head.tide) || is_sealed(self.tail.head())) {
+                self.successor = Some(self.source.clone().look_for_successor());
+            }
+            self.tail.set_quiet_interval(self.source.pace_at(self.tail.head()));
             let absence = OptionFuture::from(self.absences.as_mut().map(|it| it.recv()));
             let found = tokio::select! {
                 biased;
                 Some(()) = OptionFuture::from(self.proof.as_mut()) => {
                     self.proof = None;
+                    self.seek_later_proofs();
+                    continue;
+                }
+                Some(()) = OptionFuture::from(self.successor.as_mut()) => {
+                    self.successor = None;
                     continue;
                 }
                 Some(()) = self.later_proofs.0.next() => continue,
@@ -168,7 +180,10 @@ impl Cursor {
                 Found::Seal(seal) => return Reached::Successor(seal.successor),
                 Found::Nothing(sent_at) => {
                     let slot = TideId { term: self.term, tide: self.tail.last_free_slot() };
-                    let is_absent = self.source.was_absent(slot.tide, sent_at);
+                    let is_absent = match self.source.shown_by_miss(slot.tide, sent_at) {
+                        Shown::Nothing => continue,
+                        shown => shown == Shown::Absent,
+                    };
                     return Reached::Miss(Miss { slot, sent_at, is_absent });
                 }
                 Found::Corrupt(_) => return Reached::Corrupt,

@@ -3,7 +3,7 @@
 //! Freshness is inferred from a 404 for the next slot, but a 404 may also mean "already swept". So a
 //! 404 is *verified* by a manifest that is read after it and does not cover the slot. Not every 404
 //! needs that. Once the reader has verified one, each tide that arrives on time shows that it is still
-//! at the end of the log. It checks again when no tide has come for [`VERIFY_404_AFTER`].
+//! at the end of the log. It checks again when no tide has come for 1.3 s.
 //!
 //! Tides that come after a 404 carry the freshness forward by their send times (see `cut_time`). It
 //! never rests on the estimate that times the probes.
@@ -11,7 +11,7 @@
 use std::time::Duration;
 
 use tidemark_bucket::format::{SendTiming, TideHeader, TideId};
-use tidemark_bucket::timing::{MAX_PROBE_INTERVAL, TRUST_404_FOR, VERIFY_404_AFTER};
+use tidemark_bucket::timing::{MAX_PROBE_INTERVAL, TRUST_404_FOR, overdue_after};
 use tidemark_crdt::TideNo;
 use tokio::time::Instant;
 
@@ -19,9 +19,6 @@ use super::confirmed::Confirmed;
 use super::cut_time::CutTimeBound;
 use super::quorum_age::QuorumAge;
 use crate::SendClock;
-
-/// A steady log's tide is overdue after this and two gaps.
-const OVERDUE_AFTER: Duration = Duration::from_millis(300);
 
 #[derive(Default)]
 pub(super) struct Freshness {
@@ -92,8 +89,7 @@ impl Freshness {
 
     /// Whether the tide after one with `timing` was not yet overdue at `sent_at`.
     pub fn is_on_time(&self, sent_at: Instant, timing: SendTiming) -> bool {
-        let gap = Duration::from_millis(timing.gap_ms.into());
-        let limit = if timing.steady { OVERDUE_AFTER + 2 * gap } else { VERIFY_404_AFTER };
+        let limit = overdue_after(timing);
         self.verified_at.max(self.cleared_at).is_some_and(|at| sent_at - at <= limit)
     }
 

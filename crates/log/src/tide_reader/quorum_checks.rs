@@ -14,7 +14,7 @@ use crate::tide_source::{Held, probe_anywhere};
 
 /// Finds out why a reader whose next slot is `head` has had a `miss`.
 pub(super) async fn explain_miss(quorum: Quorum, head: TideId, miss: Miss) -> Result<Finding> {
-    let asking = quorum.env().spawn(ask(quorum.clone(), miss.slot));
+    let asking = miss.is_absent.then(|| quorum.env().spawn(ask(quorum.clone(), miss.slot)));
     let explains = |it: &Manifest| it.header.tide >= head.tide || !is_last_term(it, head);
     let manifest = quorum.read_manifests(explains).await?;
     if manifest.header.tide >= head.tide {
@@ -27,11 +27,12 @@ pub(super) async fn explain_miss(quorum: Quorum, head: TideId, miss: Miss) -> Re
     if !is_last_term(&manifest, head) {
         return Ok(Finding::Inconclusive);
     }
+    let Some(asking) = asking else { return Ok(Finding::Pulled(miss.sent_at, None)) };
     // The miss may have left out the one place that has the tide, and another may have forgotten it.
     let held = asking.await?;
     let holders = held.iter().filter(|it| matches!(it, Held::Tide(_))).count();
     let is_in_doubt = held.len() == quorum.places().len() && holders == 1;
-    let is_absent = miss.is_absent && !is_in_doubt && manifest.header.tide < miss.slot.tide;
+    let is_absent = !is_in_doubt && manifest.header.tide < miss.slot.tide;
     Ok(Finding::Pulled(miss.sent_at, is_absent.then_some(miss.slot)))
 }
 

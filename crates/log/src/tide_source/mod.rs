@@ -13,14 +13,16 @@ mod detour;
 mod download;
 mod early;
 mod home;
+mod pace;
 mod quorum;
 mod requests;
 mod sightings;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{BoxFuture, ready};
+use futures::future::{BoxFuture, pending, ready};
 use tidemark_bucket::Nonce;
 use tidemark_bucket::format::{Tide, TideId};
 use tidemark_crdt::TideNo;
@@ -34,7 +36,7 @@ pub(crate) use self::download::{
 };
 use self::home::HomeTides;
 use self::quorum::QuorumTides;
-pub(crate) use self::sightings::{Held, settled_term};
+pub(crate) use self::sightings::{Held, Shown, settled_term};
 use crate::source::SlotSource;
 
 /// Further ones are dropped, which can only make an age too high.
@@ -42,6 +44,11 @@ const MAX_UNREAD_ABSENCES: usize = 64;
 
 /// The tides of one term. The defaults suit a source whose every answer is final.
 pub(crate) trait TermSource: SlotSource<Tide> {
+    /// Notes the first slot that has not been fetched. Returns the least time between two probes of it.
+    fn pace_at(&self, _head: TideNo) -> Duration {
+        Duration::ZERO
+    }
+
     /// Notes a tide that has been fetched, and may have no proof yet.
     fn on_fetched(&self, _: &Tide) {}
 
@@ -58,14 +65,19 @@ pub(crate) trait TermSource: SlotSource<Tide> {
     /// Notes that the reader has taken `tide`.
     fn on_returned(&self, tide: &Tide);
 
-    /// Whether the probe of `slot` that was sent at `sent_at` showed that no tide counted there.
-    fn was_absent(&self, _slot: TideNo, _sent_at: Instant) -> bool {
-        true
+    /// What the probe of `slot` that was sent at `sent_at` has shown, which has brought no tide.
+    fn shown_by_miss(&self, _slot: TideNo, _sent_at: Instant) -> Shown {
+        Shown::Absent
     }
 
     /// When a seal was first seen in `slot` that did not end the term by itself.
     fn first_sealed(&self, _slot: TideNo) -> Option<Instant> {
         None
+    }
+
+    /// Looks for the end of the term, at which a seal hints. Returns when it is time for the next look.
+    fn look_for_successor(self: Arc<Self>) -> BoxFuture<'static, ()> {
+        pending().boxed()
     }
 
     /// The term that has `tide`, if something other than a seal shows that this one does not.

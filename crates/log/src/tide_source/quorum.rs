@@ -5,39 +5,40 @@
 //! Four tides are a proof, and four 404s a miss.
 //! The third place is asked when those fail or disagree for long, or no tide comes.
 //!
-//! An overdue probe is one GET in the nearest place, and so is one in a backlog. Later tides prove those, so
-//! a reader that falls behind sends fewer requests.
-//! While probes are slow, the nearest place is asked alone first, and the witness then gets a GET.
+//! A *glance* is one GET in the nearest place, whose tide a later one proves. That is all that a reader sends
+//! for a tide while it is behind, so it then sends fewer requests.
 //!
 //! A few probes a second also send the third place a HEAD, and do not wait for it. Its 404 makes the
 //! miss an [`Absence`], on which the reader's age rests.
 //!
-//! `sightings` has the rules. This file decides whom to ask, and `requests` how. Both affect only time.
+//! `sightings` has the rules. `pace` decides how many places to ask, this file which, and `requests` how.
+//! Those three affect only time. `proof` looks for what a probe has left open.
+
+mod proof;
 
 use std::collections::BTreeSet;
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::BoxFuture;
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tidemark_bucket::format::{Slot, Tide, TideId, Writer, may_be_seal};
-use tidemark_bucket::timing::{SLOW_READ, VERIFY_404_AFTER};
+use tidemark_bucket::timing::SLOW_READ;
 use tidemark_bucket::{Bucket, Error, Nonce, ObjectKey, Result};
 use tidemark_crdt::TideNo;
 use tidemark_places::{Answers, Kind, Place, Quorum, Subset, put_back};
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::absences::{Absences, Extent, Probed};
 use super::detour::Detour;
-use super::download::{download, download_settled, probe_beyond, unless_late};
+use super::download::{download_settled, probe_beyond, read_in, unless_late};
+use super::pace::{Pace, Phase, Reach};
 use super::requests::{Answer, Expected, Lease, Request};
-use super::sightings::{Held, Sighting, Sightings, settled_term, successor_at};
+use super::sightings::{Held, Shown, Sighting, Sightings, settled_term, successor_at};
 use super::{Absence, TermSource};
 use crate::burst::wait_until;
 use crate::schedule::Timed;
@@ -49,17 +50,14 @@ const MAX_LAG: Duration = Duration::from_millis(300);
 const RETRY_DELAY: Duration = Duration::from_millis(15);
 /// The nearest place gets at least this long to catch up with the witness.
 const MIN_PATIENCE: Duration = Duration::from_millis(100);
-/// The time between two searches for a proof. It doubles up to the maximum.
-const PROOF_INTERVAL: Duration = Duration::from_millis(50);
-const MAX_PROOF_INTERVAL: Duration = Duration::from_millis(800);
-/// The least time between two fetches that ask the third place only for the reader's age.
-const CONFIRM_INTERVAL: Duration = Duration::from_millis(200);
-/// The least time between two reads of the witness's manifest, once a slot has a seal.
-const SUCCESSOR_INTERVAL: Duration = Duration::from_millis(150);
-/// So many tides in a row that were neither timed nor waited for are a backlog.
-const MIN_BACKLOG: TideNo = 24;
-/// After a tide that only a slow third place has, so many more are asked for there too.
-const TIDES_BEYOND_PAIR: TideNo = 32;
+
+/// The outcome of a glance.
+enum Glance {
+    Found(Tide),
+    Missed,
+    /// The place has failed, is late, or has something else in the slot.
+    Failed,
+}
 
 pub(super) struct QuorumTides {
     quorum: Quorum,
@@ -68,22 +66,13 @@ pub(super) struct QuorumTides {
     detours: Arc<[Detour]>,
     sightings: Mutex<Sightings>,
     expected: Mutex<Expected>,
-    /// When the last tide came, or else when the reading began.
-    last_fetched: Mutex<Instant>,
-    /// When a fetch may next ask the third place for the reader's age.
-    next_confirming: Mutex<Instant>,
+    pace: Mutex<Pace>,
     /// When the witness's manifest was last read, or else when the reading began.
     witness_read: Mutex<Instant>,
     /// Whether the last probe was slow. Connections then run short, so the far places get few requests.
     is_slow: AtomicBool,
-    /// The last tide that was overdue, and has been downloaded with no request for its proof.
-    last_overdue: AtomicU64,
-    /// The probes of the tides up to this one wait for the third place.
-    asks_all_up_to: AtomicU64,
-    /// Whether the term has acknowledged none of its tides so far. It may have sent many ahead.
-    is_new: AtomicBool,
-    /// The tides that have been fetched since a probe was last on time, or found the end.
-    in_a_row: Mutex<Range<TideNo>>,
+    /// The last tide that a glance has found, with no request for its proof.
+    last_glanced: AtomicU64,
     absences: Absences,
     /// The tides that no slot had. Each is put back once it is known to count.
     out_of_slot: Mutex<BTreeSet<TideNo>>,
@@ -96,24 +85,18 @@ impl QuorumTides {
         detours: Arc<[Detour]>,
         absences: mpsc::Sender<Absence>,
     ) -> Self {
-        // A term's first tide has all that was written since the last term stopped.
-        let (sightings, expected) = (Mutex::default(), Expected::Large.into());
-        let [last_fetched, next_confirming, witness_read] = [Instant::now(); 3].map(Mutex::new);
         let absences = Absences { quorum: quorum.clone(), sender: absences };
         Self {
-            is_new: true.into(),
-            in_a_row: Mutex::default(),
             quorum,
             term,
             detours,
-            sightings,
-            expected,
-            last_fetched,
-            next_confirming,
-            witness_read,
+            sightings: Mutex::default(),
+            // A term's first tide has all that was written since the last term stopped.
+            expected: Expected::Large.into(),
+            pace: Pace::new(Instant::now()).into(),
+            witness_read: Instant::now().into(),
             is_slow: false.into(),
-            last_overdue: 0.into(),
-            asks_all_up_to: 0.into(),
+            last_glanced: 0.into(),
             absences,
             out_of_slot: Mutex::default(),
         }
@@ -140,17 +123,6 @@ impl QuorumTides {
 
     fn is_avoided(&self, place: &Place) -> bool {
         self.detours[place.index()].is_avoided()
-    }
-
-    /// Whether the next tides are probably stored, and will be acknowledged by those that follow them.
-    fn is_in_backlog(&self) -> bool {
-        let Range { start, end } = *self.in_a_row.lock();
-        end - start >= MIN_BACKLOG && !self.is_new.load(Relaxed)
-    }
-
-    fn end_backlog(&self) {
-        let mut in_a_row = self.in_a_row.lock();
-        in_a_row.start = in_a_row.end;
     }
 
     /// Whether the manifest shows that `tide` of this term counts.
@@ -206,68 +178,22 @@ impl QuorumTides {
         vouching.map(|(index, _)| index).collect()
     }
 
-    /// Whether `tide` is proven, after a short wait if only the checks of its holders are missing.
-    async fn is_proven_once_checked(&self, tide: TideNo) -> bool {
-        let sighting = self.sightings.lock().of(tide);
-        let holders = sighting.holders().filter(|_| sighting.is_proof(Subset::ALL));
-        let mut checks = FuturesUnordered::from_iter(holders.map(|(index, at)| {
-            let place = &self.quorum.places()[index];
-            timeout(MAX_LAG + place.distance(), place.until_covered(at))
-        }));
-        while !self.is_proven(tide) {
-            if checks.next().await.is_none() {
-                return false;
-            }
-        }
-        true
-    }
-
-    /// Reads the manifest of `witness` in the background, if that is due. A far place gets the next
-    /// term's manifest up to three round trips after the place of its gatherer.
-    fn look_for_successor(&self, witness: &Place) {
-        let mut read = self.witness_read.lock();
-        if read.elapsed() >= SUCCESSOR_INTERVAL {
-            *read = Instant::now();
-            let witness = self.quorum.newest().places()[witness.index()].clone();
-            self.quorum.env().spawn_detached(async move {
-                let patience = MAX_LAG + witness.distance();
-                timeout(patience, witness.bucket().published_manifest()).await.ok();
-            });
-        }
-    }
-
-    /// Whether a fetch that may well miss should ask the third place too.
-    fn take_turn_to_confirm(&self) -> bool {
-        let (mut next, now) = (self.next_confirming.lock(), Instant::now());
-        let is_due = *next <= now;
-        if is_due {
-            *next = now + CONFIRM_INTERVAL;
-        }
-        is_due
-    }
-
-    /// Asks the `pair` about `tide`, and the third place if need be. The tide `counts` if it has a
-    /// proof already. A place of the pair that the hedge has overtaken is avoided from then on.
+    /// Asks the `pair` about `tide`, and the third place by the `reach`, or if need be. The tide `counts` if it
+    /// has a proof already. A place of the pair that the hedge has overtaken is avoided from then on.
     async fn ask_pair(
         &self,
         tide: TideNo,
         pair @ [near, witness]: [&Place; 2],
         counts: bool,
+        reach: Reach,
         timed: Option<Timed>,
     ) -> Result<Answers<Answer>> {
-        let before = self.sightings.lock().of(tide);
-        if before.first_sealed.is_some() {
-            self.look_for_successor(witness);
-        }
-        // Both of the pair may lack a tide that is stored, if one has forgotten it.
-        let is_overdue = self.last_fetched.lock().elapsed() > VERIFY_404_AFTER
-            || tide <= self.asks_all_up_to.load(Relaxed);
+        let (asks_all, confirms) = (reach == Reach::All, reach == Reach::Confirming);
         let (expected, indexes) =
             (if counts { Expected::Rare } else { *self.expected.lock() }, pair.map(Place::index));
         let [to_near, to_witness, to_third] =
-            expected.requests(pair, timed.filter(|_| !is_overdue));
+            expected.requests(pair, timed.filter(|_| reach == Reach::Pair));
         let to_witness = if self.is_slow.load(Relaxed) { to_third } else { to_witness };
-        let confirms = !counts && !is_overdue && timed.is_none() && self.take_turn_to_confirm();
         let to_third = if confirms { Request::Head } else { to_third };
         let request = move |index| match index {
             _ if index == indexes[0] => to_near,
@@ -277,9 +203,9 @@ impl QuorumTides {
         let suffice = move |answers: &Answers<Answer>| {
             let tides = answers.count(Answer::is_tide);
             counts && answers.count(|it| it.tide.is_some()) > 0
-                || answers.are_majority() && (tides > 0 || !counts && !is_overdue)
+                || answers.are_majority() && (tides > 0 || !counts && !asks_all)
         };
-        let first = if is_overdue || confirms { Subset::ALL } else { Subset::from_iter(indexes) };
+        let first = if asks_all || confirms { Subset::ALL } else { Subset::from_iter(indexes) };
         let is_idle = matches!(expected, Expected::Rare) && !near.bucket().is_far();
         // The third place may answer before the witness, if it is about as near.
         let may_be_second = |it: &Place| !confirms || it.distance() < 2 * witness.distance();
@@ -294,22 +220,14 @@ impl QuorumTides {
         if confirms && matches!(expected, Expected::Rare) {
             self.absences.make_up_for_checks(self.id(tide));
         }
-        let asked = self.ask(tide, first, request, lease, suffice);
-        let (answers, ()) = futures::join!(asked, async {
-            if before.first_sealed.is_some() {
-                // A place that is leaving gets no more manifests.
-                let near = self.quorum.newest().places()[near.index()].clone();
-                timeout(MAX_LAG + near.distance(), near.bucket().published_manifest()).await.ok();
-            }
-        });
-        let answers = answers?;
+        let answers = self.ask(tide, first, request, lease, suffice).await?;
         // A slow place never joins the pair, so each of its tides would be found only once that is overdue.
         let is_beyond_pair = |(index, answer): (usize, &Answer)| {
             let is_slow = self.quorum.places()[index].gives_no_lease();
             answer.is_tide() && is_slow && !indexes.contains(&index)
         };
         if answers.count(Answer::is_tide) == 1 && answers.iter().any(is_beyond_pair) {
-            self.asks_all_up_to.fetch_max(tide + TIDES_BEYOND_PAIR, Relaxed);
+            self.pace.lock().on_found_beyond_pair(tide);
         }
         for place in pair.into_iter().filter(|it| !self.is_avoided(it)) {
             match answers.get(place.index()) {
@@ -323,25 +241,68 @@ impl QuorumTides {
         Ok(answers)
     }
 
+    async fn glance(&self, near: &Place, tide: TideNo) -> Glance {
+        match unless_late(near, async { read_in(near, self.id(tide)).await.ok() }).await {
+            Some((_, Some(found))) => {
+                self.last_glanced.fetch_max(tide, Relaxed);
+                Glance::Found(found)
+            }
+            Some((Held::Nothing, None)) => Glance::Missed,
+            _ => Glance::Failed,
+        }
+    }
+
     /// See [`SlotSource::fetch_on_time`] for `timed`.
     async fn probe(&self, tide: TideNo, timed: Option<Timed>) -> Result<Option<Tide>> {
-        let (pair @ [near, witness], id, counts) =
-            (self.pair(), self.id(tide), self.is_proven(tide));
-        if counts && let Some(tide) = Box::pin(download_settled(near, id)).await {
-            return Ok(Some(tide));
+        let pair @ [near, _] = self.pair();
+        if self.is_proven(tide) {
+            return match Box::pin(download_settled(near, self.id(tide))).await {
+                None => self.fetch_from(pair, tide, true, Reach::Pair, timed).await,
+                found => Ok(found),
+            };
         }
-        // A later tide will prove it.
-        if !counts && self.is_in_backlog() {
-            if let Some((_, tide)) = download(near, id).await {
-                return Ok(Some(tide));
+        let is_behind = self.pace.lock().phase() != Phase::InStep || self.is_slow.load(Relaxed);
+        let glanced = if is_behind { Some(self.glance(near, tide).await) } else { None };
+        self.probe_after(glanced, tide, timed).await
+    }
+
+    /// Goes on with a probe of `tide`, given what it has `glanced`, if anything.
+    async fn probe_after(
+        &self,
+        glanced: Option<Glance>,
+        tide: TideNo,
+        timed: Option<Timed>,
+    ) -> Result<Option<Tide>> {
+        if let Some(Glance::Found(found)) = glanced {
+            return Ok(Some(found));
+        }
+        let pair @ [near, _] = self.pair();
+        let reach = self.pace.lock().reach(tide, timed.is_some(), Instant::now());
+        if reach == Reach::Nearest && !matches!(glanced, Some(Glance::Failed)) {
+            // The probes are timed by the witness, which gets a tide earlier.
+            let lag = self.expected.lock().lag(pair);
+            wait_until(Instant::now() + lag).await;
+            let may_have_come = !lag.is_zero() && self.pace.lock().may_come_within(tide, lag);
+            let is_needless = glanced.is_some() && !may_have_come;
+            match if is_needless { Glance::Missed } else { self.glance(near, tide).await } {
+                Glance::Found(found) => return Ok(Some(found)),
+                Glance::Missed => return Ok(None),
+                Glance::Failed => {}
             }
-        } else if !counts
-            && (self.is_slow.load(Relaxed) || self.is_new.load(Relaxed))
-            && let Some(tide) = self.download_from(near, id).await
-        {
-            return Ok(Some(tide));
         }
-        let answers = self.ask_pair(tide, pair, counts, timed).await;
+        Box::pin(self.fetch_from(pair, tide, false, reach, timed)).await
+    }
+
+    /// As [`Self::ask_pair`], and downloads the tide if some place has it.
+    async fn fetch_from(
+        &self,
+        pair @ [near, witness]: [&Place; 2],
+        tide: TideNo,
+        counts: bool,
+        reach: Reach,
+        timed: Option<Timed>,
+    ) -> Result<Option<Tide>> {
+        let (id, answers) = (self.id(tide), self.ask_pair(tide, pair, counts, reach, timed).await);
         if answers.is_err() {
             Box::pin(self.quorum.look_for_later_list()).await;
         }
@@ -349,9 +310,7 @@ impl QuorumTides {
         let at_near = answers.get(near.index()).map(|it| it.held);
         let first_held = self.sightings.lock().of(tide).first_held;
         let Some(first_held) = first_held else {
-            if tide <= self.in_a_row.lock().end {
-                self.end_backlog();
-            }
+            self.pace.lock().on_miss(tide);
             // An adopted tide may be left only as its copy.
             return if counts { self.probe_beyond(near, id).await.0 } else { Ok(None) };
         };
@@ -389,6 +348,23 @@ impl QuorumTides {
         }
     }
 
+    /// The size of `tide`, unless two places lack it. One that has missed or forgotten old tides would make
+    /// them seem new, and they would be read at the pace at which they were written.
+    ///
+    /// One object is no hit. The fetches are timed by these probes, and would come too soon for a proof.
+    async fn size_in_majority(&self, tide: TideNo) -> Result<Option<u64>> {
+        let (request, lease) = (|_| Request::Head, |_| Lease::Unused);
+        let answers = self.ask(tide, Subset::ALL, request, lease, Answers::are_majority).await?;
+        let objects = answers.iter().flat_map(|(_, it)| it.both());
+        let is_hit = objects.filter(|&it| it != Held::Nothing).count() >= 2;
+        let size = answers.iter().find_map(|(_, answer)| answer.size);
+        Ok(size.filter(|&it| is_hit || may_be_seal(it) || self.is_proven(tide)))
+    }
+
+    fn take_turn_to_confirm(&self) -> bool {
+        self.pace.lock().take_turn_to_confirm(Instant::now())
+    }
+
     /// See [`probe_beyond`].
     async fn probe_beyond(&self, near: &Place, id: TideId) -> (Result<Option<Tide>>, bool) {
         let (found, has_arrived) = probe_beyond(&self.quorum, near, id).await;
@@ -404,44 +380,6 @@ impl QuorumTides {
         let answer = unless_late(place, place.with_lease(Box::pin(get)).map(Result::ok)).await?;
         let held = answer.both();
         answer.tide.inspect(|_| self.record(id.tide, &[(place.index(), held)], sent))
-    }
-
-    async fn search_for_proof(&self, tide: TideNo) {
-        let (mut interval, writer) = (PROOF_INTERVAL, self.writer());
-        if tide <= self.last_overdue.load(Relaxed) || self.is_in_backlog() {
-            // The tide that acknowledges it is being fetched. A pause can use up only one of these.
-            sleep(self.pair()[1].distance() + MIN_PATIENCE).await;
-            sleep(PROOF_INTERVAL).await;
-        }
-        while !self.is_proven_once_checked(tide).await {
-            // Often only the twin in the nearest place was too late for the probe.
-            let (sent, before) = (Instant::now(), self.sightings.lock().of(tide));
-            let is_stored = |answers: &Answers<Answer>| {
-                let usable = self
-                    .quorum
-                    .places()
-                    .iter()
-                    .filter(|it| it.seems_sound() && !it.has_fenced(writer));
-                let mut seen = before;
-                answers.iter().for_each(|(place, it)| seen.add(place, it.both(), sent));
-                seen.is_proof(usable.map(Place::index).collect())
-            };
-            let asked = self.ask(tide, Subset::ALL, |_| Request::Head, |_| Lease::Kept, is_stored);
-            if let Ok(answers) = asked.await {
-                let lacking = answers.iter().filter(|(_, it)| it.both() == Held::FREE);
-                lacking.for_each(|(place, _)| self.detours[place].record(false));
-            }
-            let is_ending = self.sightings.lock().of(tide).first_sealed.is_some()
-                || self.quorum.places().iter().any(|it| it.has_fenced(writer));
-            if is_ending && !self.is_proven(tide) {
-                self.quorum.nearby_manifest().await.ok();
-            }
-            if self.successor_at(tide).is_some() || self.is_proven_once_checked(tide).await {
-                return;
-            }
-            sleep(interval).await;
-            interval = MAX_PROOF_INTERVAL.min(2 * interval);
-        }
     }
 }
 
@@ -476,7 +414,7 @@ impl SlotSource<Tide> for QuorumTides {
         key: ObjectKey,
         timed: Timed,
     ) -> BoxFuture<'static, Result<Option<Slot<Tide>>>> {
-        self.end_backlog();
+        self.pace.lock().end_backlog();
         async move { Ok(self.probe(number_of(key), Some(timed)).await?.map(Slot::Filled)) }.boxed()
     }
 
@@ -489,15 +427,17 @@ impl SlotSource<Tide> for QuorumTides {
         async move {
             let ([near, witness], tide) = (self.pair(), number_of(key));
             let is_usual = matches!(*self.expected.lock(), Expected::Usual { .. });
-            if is_usual {
-                let lag = witness.distance().saturating_sub(near.distance());
-                wait_until(Instant::now() + lag.saturating_sub(late_by)).await;
-                if let Some((_, found)) = download(near, self.id(tide)).await {
-                    self.last_overdue.fetch_max(tide, Relaxed);
-                    return Ok(Some(Slot::Filled(found)));
-                }
+            if !is_usual {
+                return Ok(self.probe(tide, None).await?.map(Slot::Filled));
             }
-            Ok(self.probe(tide, None).await?.map(Slot::Filled))
+            let lag = witness.distance().saturating_sub(near.distance());
+            wait_until(Instant::now() + lag.saturating_sub(late_by)).await;
+            let found = match self.glance(near, tide).await {
+                Glance::Found(found) => Some(found),
+                _ if self.is_proven(tide) => self.probe(tide, None).await?,
+                glanced => self.probe_after(Some(glanced), tide, None).await?,
+            };
+            Ok(found.map(Slot::Filled))
         }
         .boxed()
     }
@@ -510,41 +450,49 @@ impl SlotSource<Tide> for QuorumTides {
         super::load_of(tide)
     }
 
-    /// A probe misses only if two places lack the tide. One that has missed or forgotten old tides
-    /// would make them seem new, and they would be read at the pace at which they were written.
-    ///
-    /// One object is no hit. The fetches are timed by these probes, and would come too soon for a proof.
     fn size_of(self: Arc<Self>, key: ObjectKey) -> BoxFuture<'static, Result<Option<u64>>> {
         let probe = async move {
             if self.is_slow.load(Relaxed) && !self.take_turn_to_confirm() {
                 return Err(Error::Unreachable("the far places are slow".into()));
             }
-            let id = self.id(number_of(key));
-            let (request, lease) = (|_| Request::Head, |_| Lease::Unused);
-            let answers =
-                self.ask(id.tide, Subset::ALL, request, lease, Answers::are_majority).await?;
-            let objects = answers.iter().flat_map(|(_, it)| it.both());
-            let is_hit = objects.filter(|&it| it != Held::Nothing).count() >= 2;
-            let size = answers.iter().find_map(|(_, answer)| answer.size);
-            Ok(size.filter(|&it| is_hit || may_be_seal(it) || self.is_proven(id.tide)))
+            self.size_in_majority(number_of(key)).await
+        };
+        probe.boxed()
+    }
+
+    /// Each slot is calibrated until the delay is known. Only a few of those probes ask every place.
+    fn calibrate(self: Arc<Self>, key: ObjectKey) -> BoxFuture<'static, Result<Option<u64>>> {
+        let probe = async move {
+            if self.take_turn_to_confirm() {
+                return self.size_in_majority(number_of(key)).await;
+            }
+            if self.is_slow.load(Relaxed) {
+                return Err(Error::Unreachable("the far places are slow".into()));
+            }
+            let pair @ [near, witness] = self.pair();
+            let first = if self.expected.lock().lag(pair).is_zero() { near } else { witness };
+            let answer = Request::Head.send(first.clone(), self.id(number_of(key))).await?;
+            Ok(answer.size.filter(|_| !answer.both().contains(&Held::Nothing)))
         };
         probe.boxed()
     }
 }
 
 impl TermSource for QuorumTides {
+    fn pace_at(&self, head: TideNo) -> Duration {
+        let mut pace = self.pace.lock();
+        pace.set_head(head);
+        pace.probe_interval(Instant::now())
+    }
+
     fn on_fetched(&self, tide: &Tide) {
         self.sightings.lock().acknowledge(tide.header.acknowledged);
-        if tide.header.term_of(tide.header.acknowledged) == Some(self.term) {
-            self.is_new.store(false, Relaxed);
-        }
-        let (mut in_a_row, number) = (self.in_a_row.lock(), tide.header.tide);
-        *in_a_row = if in_a_row.end == number { in_a_row.start } else { number }..number + 1;
-        *self.last_fetched.lock() = Instant::now();
+        let (mut pace, now) = (self.pace.lock(), Instant::now());
+        pace.on_fetched(&tide.header, tide.announcements.send_timing, now);
         *self.expected.lock() = Expected::after(tide);
         // The probe that has found this tide may have used the turn, and the next ones are rare.
         if super::is_idle_after(tide) {
-            *self.next_confirming.lock() = Instant::now();
+            pace.renew_turn_to_confirm(now);
         }
     }
 
@@ -567,8 +515,15 @@ impl TermSource for QuorumTides {
         }
     }
 
-    fn was_absent(&self, slot: TideNo, sent_at: Instant) -> bool {
-        self.sightings.lock().was_absent(slot, sent_at) && !self.is_settled(slot)
+    fn shown_by_miss(&self, slot: TideNo, sent_at: Instant) -> Shown {
+        match self.sightings.lock().shown_since(slot, sent_at) {
+            Shown::Absent if self.is_settled(slot) => Shown::InDoubt,
+            shown => shown,
+        }
+    }
+
+    fn look_for_successor(self: Arc<Self>) -> BoxFuture<'static, ()> {
+        async move { self.read_manifests().await }.boxed()
     }
 
     fn first_sealed(&self, slot: TideNo) -> Option<Instant> {

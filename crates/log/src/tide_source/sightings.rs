@@ -37,6 +37,17 @@ impl Held {
     pub const FREE: [Self; 2] = [Self::Nothing; 2];
 }
 
+/// What a probe has shown that has brought no tide.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Shown {
+    /// Nothing, since it has asked only one place.
+    Nothing,
+    /// Two places have answered, but the slot has a seal or one place's tide.
+    InDoubt,
+    /// No tide counted in the slot, unless it had been swept.
+    Absent,
+}
+
 /// Whether these objects of each place prove the tide. Two slots must have it. And whichever place a
 /// takeover does without, it must meet two objects, since one may be lost. An object of another size may
 /// be a damaged seal.
@@ -69,6 +80,8 @@ pub(super) struct Sighting {
     pub first_sealed: Option<Instant>,
     /// When the latest probe was sent that showed the tide to be absent.
     absent_at: Option<Instant>,
+    /// When the latest probe was sent that two places have answered.
+    heard_at: Option<Instant>,
 }
 
 impl Sighting {
@@ -121,6 +134,7 @@ impl Sightings {
         }
         // A takeover may have followed a seal, and so may the next term's tides.
         let are_majority = answers.len() >= majority(sighting.objects.len());
+        sighting.heard_at = sighting.heard_at.max(are_majority.then_some(sent));
         if are_majority && answers.iter().all(|it| it.1 == Held::FREE) {
             sighting.absent_at = sighting.absent_at.max(Some(sent));
         }
@@ -144,9 +158,14 @@ impl Sightings {
         slot <= self.acknowledged || self.of(slot).is_proof(vouching)
     }
 
-    /// Whether a probe of `slot` that was sent at `sent`, or later, showed its tide to be absent.
-    pub fn was_absent(&self, slot: TideNo, sent: Instant) -> bool {
-        self.of(slot).absent_at.is_some_and(|at| at + ROUNDING >= sent)
+    /// What the probes of `slot` have shown that were sent at `sent`, or later.
+    pub fn shown_since(&self, slot: TideNo, sent: Instant) -> Shown {
+        let is_since = |at: Option<Instant>| at.is_some_and(|at| at + ROUNDING >= sent);
+        match self.of(slot) {
+            it if is_since(it.absent_at) => Shown::Absent,
+            it if is_since(it.heard_at) => Shown::InDoubt,
+            _ => Shown::Nothing,
+        }
     }
 
     /// Forgets the slots that the reader has long passed, now that it has taken `tide`.
@@ -204,15 +223,17 @@ mod tests {
     fn only_the_404s_of_two_places_show_that_a_tide_is_absent() {
         let (mut seen, now, free) = (Sightings::default(), Instant::now(), Held::FREE);
         seen.record(5, &[(0, free)], now, now);
+        assert_eq!(seen.shown_since(5, now), Shown::Nothing);
         for held in [Seal, Damage, Tide(90)] {
             for other in [[held, Nothing], [Nothing, held]] {
                 seen.record(5, &[(0, free), (1, other)], now, now);
                 seen.record(5, &[(0, free), (1, free), (2, other)], now, now);
-                assert!(!seen.was_absent(5, now), "{other:?}");
+                assert_eq!(seen.shown_since(5, now), Shown::InDoubt, "{other:?}");
             }
         }
         seen.record(5, &[(0, free), (1, free)], now, now);
-        assert!(seen.was_absent(5, now) && !seen.was_absent(5, now + 2 * ROUNDING));
+        let shown = [now, now + 2 * ROUNDING].map(|sent| seen.shown_since(5, sent));
+        assert_eq!(shown, [Shown::Absent, Shown::Nothing]);
     }
 
     #[test]
