@@ -79,6 +79,8 @@ async fn last_tide_of_lost_region(quorum: &Quorum, at: &Progress) -> Option<Tide
         true = (&mut in_home).map(|it| it.is_ok()) => return None,
         silent = stays_silent => silent?,
     }
-    home.note_failure(Kind::TideRead, sent);
+    // An earlier request may have been answered since, and the fence begins only beside a place that is silent
+    // for seals.
+    [Kind::TideRead, Kind::Seal].into_iter().for_each(|kind| home.note_failure(kind, sent));
     Some(free.tide - 1)
 }

@@ -32,8 +32,13 @@ impl Outage {
         Self { from: to.checked_sub(duration).unwrap_or(to), to }
     }
 
-    pub fn joined(self, later: Self) -> Self {
-        Self { from: self.from.min(later.from), to: later.to }
+    /// A failure, which shows only its own instant.
+    pub fn at(instant: Instant) -> Self {
+        Self { from: instant, to: instant }
+    }
+
+    pub fn joined(self, other: Self) -> Self {
+        Self { from: self.from.min(other.from), to: self.to.max(other.to) }
     }
 
     /// Whether it makes its place down.
@@ -42,7 +47,7 @@ impl Outage {
     }
 
     /// When to ask again. The last retry is sent just when its failure would make the place down.
-    pub fn next_retry(self) -> Instant {
+    fn next_retry(self) -> Instant {
         (self.to + MIN_RETRY_DELAY.max(self.to - self.from)).min(self.from + DOWN_AFTER)
     }
 
@@ -51,9 +56,16 @@ impl Outage {
     }
 }
 
-/// One place's outages, for each kind of request.
+/// One place's outages.
 #[derive(Default)]
-pub(super) struct Outages(Monitor<[Record; Kind::COUNT]>);
+pub(super) struct Outages(Monitor<Records>);
+
+#[derive(Default)]
+struct Records {
+    by_kind: [Record; Kind::COUNT],
+    /// That of all [`Kind::GETS`] together. A place that answers no GET is down for every kind.
+    of_gets: Record,
+}
 
 #[derive(Default)]
 struct Record {
@@ -63,31 +75,46 @@ struct Record {
     outage: Option<Outage>,
 }
 
+impl Records {
+    /// The records that a request of this `kind` adds to.
+    fn of(&mut self, kind: Kind) -> impl Iterator<Item = &mut Record> {
+        let of_gets = Kind::GETS.contains(&kind).then_some(&mut self.of_gets);
+        [&mut self.by_kind[kind as usize]].into_iter().chain(of_gets)
+    }
+
+    /// The outages that can make the place down for this `kind` of request.
+    fn recent(&self, kind: Kind) -> impl Iterator<Item = Outage> {
+        let outages = [self.by_kind[kind as usize].outage, self.of_gets.outage];
+        outages.into_iter().flatten().filter(Outage::is_recent)
+    }
+}
+
 impl Outages {
     /// Notes a usable answer, which may have been slow.
     pub fn note_answer(&self, kind: Kind) {
-        self.0.lock()[kind as usize] = Record { heard: Some(Instant::now()), outage: None };
+        let heard = Some(Instant::now());
+        self.0.lock().of(kind).for_each(|it| *it = Record { heard, outage: None });
     }
 
-    pub fn note(&self, kind: Kind, mut new: Outage) {
+    pub fn note(&self, kind: Kind, new: Outage) {
         self.0.update(|records| {
-            let Record { heard, outage } = &mut records[kind as usize];
-            new.from = heard.map_or(new.from, |heard| heard.max(new.from));
-            *outage = Some(outage.filter(Outage::is_recent).map_or(new, |old| old.joined(new)));
+            for Record { heard, outage } in records.of(kind).filter(|it| it.heard <= Some(new.to)) {
+                let new = Outage { from: heard.map_or(new.from, |it| it.max(new.from)), ..new };
+                *outage = Some(outage.filter(Outage::is_recent).map_or(new, |old| old.joined(new)));
+            }
         });
+    }
+
+    /// When to repeat a request of this `kind` that has met the `own` outage. That is no later than when
+    /// its failure would make the place down, together with those of other requests.
+    pub fn next_retry(&self, kind: Kind, own: Outage) -> Instant {
+        let records = self.0.lock();
+        let down_at = records.recent(kind).map(|it| it.from + DOWN_AFTER).filter(|&at| at > own.to);
+        down_at.fold(own.next_retry(), Instant::min)
     }
 
     /// Returns once the place is down for this `kind` of request.
     pub async fn until_down(&self, kind: Kind) {
-        self.0.until(|records| is_down(records, kind).then_some(())).await;
+        self.0.until(|records| records.recent(kind).any(Outage::has_lasted).then_some(())).await;
     }
-}
-
-/// A place that answers no GET is down for every kind.
-fn is_down(records: &[Record], kind: Kind) -> bool {
-    let lasting =
-        |kind: Kind| records[kind as usize].outage.filter(|it| it.has_lasted() && it.is_recent());
-    let last_get = Kind::GETS.into_iter().filter_map(|it| records[it as usize].heard).max();
-    let mut of_gets = Kind::GETS.into_iter().filter_map(lasting);
-    lasting(kind).is_some() || of_gets.any(|it| last_get <= Some(it.to - DOWN_AFTER))
 }

@@ -59,7 +59,8 @@ impl<T: Send + 'static> Rest<T> {
         let answer = async {
             while !round.has_found_down(last) {
                 if round.requests.is_empty() {
-                    OptionFuture::from(round.outage.map(|it| sleep_until(it.next_retry()))).await;
+                    let retry_at = round.outage.map(|it| last.outages().next_retry(kind, it));
+                    OptionFuture::from(retry_at.map(sleep_until)).await;
                     round.send(last, &request);
                 }
                 if let Some(Event::Answer(_, answer)) = round.next().await {
@@ -126,6 +127,7 @@ pub(super) struct Round<T> {
     kind: Kind,
     began: Instant,
     first_answer: Option<Instant>,
+    last_failure: Instant,
     states: Vec<State>,
     /// Those of each request that was sent, with the index of its place.
     transfers: Vec<(usize, Arc<Transfer>)>,
@@ -141,7 +143,18 @@ impl<T: Send + 'static> Round<T> {
         let (began, states) = (Instant::now(), vec![State::HeldBack; quorum.places().len()]);
         let (transfers, requests) = Default::default();
         let (first_answer, timer, outage) = (None, None, None);
-        Self { quorum, kind, began, first_answer, states, transfers, requests, timer, outage }
+        Self {
+            quorum,
+            kind,
+            began,
+            first_answer,
+            last_failure: began,
+            states,
+            transfers,
+            requests,
+            timer,
+            outage,
+        }
     }
 
     pub fn send<F>(&mut self, place: &Place, request: impl Fn(Place) -> F)
@@ -205,9 +218,9 @@ impl<T: Send + 'static> Round<T> {
             (State::Late, Event::Answer(..)) => place.note_slow_answer(self.kind),
             (State::Late, Event::Timer) => {
                 self.states[index] = State::Overdue;
-                self.note_outage(index, DOWN_AFTER);
+                self.note_outage(index, Outage::of_last(DOWN_AFTER));
             }
-            (_, Event::Failure(..)) => self.note_outage(index, Duration::ZERO),
+            (_, Event::Failure(..)) => self.note_outage(index, Outage::at(Instant::now())),
             _ => {}
         }
         Some(event)
@@ -221,6 +234,9 @@ impl<T: Send + 'static> Round<T> {
             Event::Failure(..) => State::Failed,
             Event::Timer => State::Late,
         };
+        if self.states[index] == State::Failed {
+            self.last_failure = Instant::now();
+        }
         if self.states[index] == State::Answered {
             self.first_answer.get_or_insert_with(Instant::now);
             self.quorum.places()[index].note_answer(self.kind);
@@ -228,10 +244,10 @@ impl<T: Send + 'static> Round<T> {
         self.judge_last();
     }
 
-    /// Notes that the last place, at `index`, has given no answer for this `duration`. A failure has none,
-    /// since its request may have spent the time in a pause of this process.
-    fn note_outage(&mut self, index: usize, duration: Duration) {
-        let (new, place) = (Outage::of_last(duration), &self.quorum.places()[index]);
+    /// Notes a `new` outage of the last place, at `index`. That of a failure has no duration, since its request
+    /// may have spent the time in a pause of this process.
+    fn note_outage(&mut self, index: usize, new: Outage) {
+        let place = &self.quorum.places()[index];
         self.outage = Some(self.outage.map_or(new, |old| old.joined(new)));
         // The same bucket may be a sound place of the next list.
         if !place.is_unsound() {
@@ -251,7 +267,9 @@ impl<T: Send + 'static> Round<T> {
         match self.states[index] {
             State::Failed => {
                 last.note_failure(self.kind, self.began);
-                self.note_outage(index, Duration::ZERO);
+                // If the others' answers took longer than any round trip, this process's link may have failed.
+                let earliest = Instant::now().checked_sub(MAX_DISTANCE).unwrap_or(self.began);
+                self.note_outage(index, Outage::at(self.last_failure.max(earliest)));
             }
             State::TimedOut => self.states[index] = State::HeldBack,
             State::Waiting => {

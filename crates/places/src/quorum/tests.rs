@@ -226,18 +226,33 @@ async fn one_failed_request_does_not_make_a_place_down() {
         let is_first = requests.fetch_add(1, Relaxed) == 0;
         async move { if is_first { refusal() } else { Ok(()) } }
     };
-    assert_eq!(decide(&quorum, fails_once).await, (true, 300));
+    assert_eq!(decide(&quorum, fails_once).await, (true, 200));
 }
 
 #[tokio::test(start_paused = true)]
 async fn an_outage_is_waited_for_once_and_again_after_the_place_may_have_returned() {
-    for (hangs, limit_ms) in [(true, 2_500), (false, 2_700)] {
+    for hangs in [true, false] {
         let (quorum, _) = new_quorum().await;
         let dead = |_| async move { if hangs { pending().await } else { refusal() } };
-        assert_eq!(decide(&quorum, dead).await, (false, limit_ms));
+        assert_eq!(decide(&quorum, dead).await, (false, 2_500));
         assert!(matches!(decide(&quorum, dead).await, (false, ..300)));
         sleep(Duration::from_secs(10)).await;
         assert!(decide(&quorum, |_| sleep(Duration::from_secs(2)).map(Ok)).await.0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_outage_counts_from_the_first_get_that_has_failed_since_one_was_answered() {
+    for (answers_between, limit_ms) in [(false, 1_500), (true, 2_500)] {
+        let (quorum, _) = new_quorum().await;
+        let fails =
+            |place: Place| async move { if place.index() == 2 { refusal() } else { Ok(()) } };
+        quorum.ask_all(Kind::TideRead, fails).await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+        if answers_between {
+            quorum.places()[2].note_answer(Kind::Read);
+        }
+        assert_eq!(decide(&quorum, |_| async { refusal() }).await, (false, limit_ms));
     }
 }
 
