@@ -6,6 +6,8 @@
 //!
 //! In a quorum the check asks the other places, since the owner may not reach the one that is probed.
 
+use std::time::Duration;
+
 use tidemark_bucket::{Priority, Result, Task};
 use tidemark_crdt::{Position, Seq};
 use tidemark_log::{LogEnd, SegmentReader};
@@ -14,7 +16,10 @@ use tokio::time::Instant;
 /// The periodic check of one log.
 pub(crate) struct QuietCheck {
     log: SegmentReader,
-    due: Instant,
+    /// When the log last grew, and the gap that it then announced.
+    grown: (Instant, Duration),
+    /// When the next check is due, unless it is the first since then.
+    due: Option<Instant>,
     check: Option<(Seq, Task<Result<LogEnd>>)>,
     /// In a quorum, since when the other places have been asked without an answer.
     unanswered_since: Option<Instant>,
@@ -22,14 +27,14 @@ pub(crate) struct QuietCheck {
 
 impl QuietCheck {
     pub fn new(log: SegmentReader) -> Self {
-        let due = Instant::now() + log.quiet_check_times().0;
-        Self { log, due, check: None, unanswered_since: None }
+        let grown = (Instant::now(), Duration::ZERO);
+        Self { log, grown, due: None, check: None, unanswered_since: None }
     }
 
-    /// Notes that the log has grown.
-    pub fn postpone(&mut self) {
-        (self.due, self.check) = (Instant::now() + self.log.quiet_check_times().0, None);
-        self.unanswered_since = None;
+    /// Notes that the log has grown, and has announced this `gap`.
+    pub fn postpone(&mut self, gap: Duration) {
+        self.grown = (Instant::now(), gap);
+        (self.due, self.check, self.unanswered_since) = (None, None, None);
     }
 
     /// Until when the log counts as read, if a probe that was sent at `asked` has found its end.
@@ -40,8 +45,10 @@ impl QuietCheck {
     /// Notes that `slot` was found free, and looks behind it if that is due.
     pub fn found_free(&mut self, slot: Position) {
         let may_check = !self.log.has_one_place() || !self.log.home().limits(Priority::ColdRead);
-        if self.check.is_none() && Instant::now() >= self.due && may_check {
-            self.due = Instant::now() + self.log.quiet_check_times().1;
+        let (grown_at, gap) = self.grown;
+        let due = self.due.unwrap_or_else(|| grown_at + self.log.first_quiet_check(gap));
+        if self.check.is_none() && Instant::now() >= due && may_check {
+            self.due = Some(Instant::now() + self.log.quiet_check_interval());
             if !self.log.has_one_place() {
                 self.unanswered_since.get_or_insert_with(Instant::now);
             }
@@ -59,7 +66,8 @@ impl QuietCheck {
             if examined.is_ok() {
                 self.unanswered_since = None;
             } else if self.unanswered_since.is_some() {
-                self.due = self.due.min(Instant::now() + self.log.quiet_check_times().0);
+                let retry_at = Instant::now() + self.log.first_quiet_check(Duration::ZERO);
+                self.due = self.due.min(Some(retry_at));
             }
             match examined {
                 Ok(found @ LogEnd::Carried(_)) => return (seq, found),

@@ -2,8 +2,9 @@
 //!
 //! A segment counts from any one place, and each segment names the places of the next. So a probe
 //! normally goes to one place, the nearest of those. It goes to all while that is not known or does
-//! not answer, and for a while after a segment was found elsewhere. If that place is silent, the probes
-//! wait for it as the search did. Otherwise they would never read the segment, and the log could not end.
+//! not answer, and from when a segment was found elsewhere until the named place has one. If the other place is
+//! silent, the probes wait for it as the search did.
+//! Otherwise they would never read the segment, and the log could not end.
 //!
 //! One place's 404 or seal decides nothing. The end of the log takes the answers of Q2 about two slots,
 //! since the second carries the first (rule X8).
@@ -17,6 +18,7 @@ use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tidemark_bucket::format::{Seal, Segment, Slot, Writer, may_be_seal};
+use tidemark_bucket::timing::LATE_MARGIN;
 use tidemark_bucket::{Bucket, Error, Nonce, ObjectKey, Prefix, Result};
 use tidemark_crdt::{LogId, Position, Seq};
 use tidemark_places::{Answers, Kind, Place, Purpose, Quorum, Subset, Verdict};
@@ -27,8 +29,6 @@ use super::saved_mark::read_own_mark;
 use super::source::SlotSource;
 use super::{Carried, LogEnd, Search, read_slot};
 
-/// The other places are asked once a probe has taken this much longer than a round trip.
-const HEDGE_MARGIN: Duration = Duration::from_millis(300);
 /// After so many late probes in a row, a place that still answers is passed over for [`AVOID_FOR`].
 /// It may be too quick to count as silent, and yet too slow to follow a log in.
 const MAX_LATE_PROBES: u32 = 3;
@@ -47,6 +47,20 @@ pub(crate) struct QuorumSegments {
     known: Mutex<Known>,
 }
 
+/// Where the probes of a log go.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Route {
+    /// To the reader's own place, which has most logs, and to all if that lacks the segment.
+    #[default]
+    First,
+    /// To the nearest of the places that the last segment names.
+    Named,
+    /// To every place, since the segment `from` was elsewhere. It may only have been on its way, so this ends
+    /// once the named place has it or a later one. It also ends with the log, at a probe after `until`. A false
+    /// 404 would make a backlog seem new, and it would be read at the pace at which it was written.
+    All { from: Seq, until: Instant },
+}
+
 #[derive(Default)]
 struct Known {
     /// The last segment that was read, and the places that it names.
@@ -55,11 +69,7 @@ struct Known {
     empty: Seq,
     /// The last slot that any segment shows to have been stored.
     acknowledged: Seq,
-    /// Probes go to every place until one finds the end of the log after this time. A false 404 would
-    /// make a backlog seem new, and it would be read at the pace at which it was written.
-    ask_all_until: Option<Instant>,
-    /// Whether a probe of every place has found a segment, or a free slot.
-    has_verdict: bool,
+    route: Route,
     /// Probes of the slots before this one wait for a silent place, since it has had the last segment.
     awaits_silent_before: Seq,
     /// For each place, how many probes in a row were late although it answers, and when the last was.
@@ -85,8 +95,14 @@ impl QuorumSegments {
 
     /// The one place to which a probe should go now, unless it should go to all.
     fn expected_place(&self) -> Option<&Place> {
+        let route = self.known.lock().route;
+        self.named_place().filter(|_| !matches!(route, Route::All { .. }))
+    }
+
+    /// The best of the places that the last segment names.
+    fn named_place(&self) -> Option<&Place> {
         let known = self.known.lock();
-        if known.ask_all_until.is_some() || known.newest.0 + 1 < known.awaits_silent_before {
+        if known.newest.0 + 1 < known.awaits_silent_before {
             return None;
         }
         let is_avoided =
@@ -108,11 +124,10 @@ impl QuorumSegments {
     async fn fetch_segment(&self, key: ObjectKey) -> Result<Option<Slot<Segment>>> {
         let ask_all = async || match self.probe_all(key).await? {
             Verdict::Entry(index, segment, _) => {
-                self.note_first_found(key, index, &segment);
+                self.note_found_by_all(key, index, &segment);
                 Ok(Some(Slot::Filled(segment)))
             }
             Verdict::Free => {
-                self.known.lock().has_verdict = true;
                 self.note_end();
                 Ok(None)
             }
@@ -123,19 +138,21 @@ impl QuorumSegments {
             }
             Verdict::Damaged(error) => Err(error),
         };
-        let Some(place) = self.expected_place() else { return ask_all().await };
+        let is_first = self.known.lock().route == Route::First;
+        let own = Some(self.quorum.own()).filter(|it| is_first && !it.is_silent(Kind::SegmentRead));
+        let Some(place) = own.or_else(|| self.expected_place()) else { return ask_all().await };
         let sent = Instant::now();
         let late = async {
-            sleep(place.distance() + HEDGE_MARGIN).await;
+            sleep(place.late_after()).await;
             while place.bucket().is_downloading() {
-                sleep(HEDGE_MARGIN).await;
+                sleep(LATE_MARGIN).await;
             }
             self.quorum.until_may_ask_others(Kind::SegmentRead, place).await;
         };
         tokio::select! {
             biased;
             held = read_slot(place.bucket(), key) => {
-                if let Ok(None | Some(Slot::Filled(_))) = held {
+                if matches!(held, Ok(Some(Slot::Filled(_)))) || matches!(held, Ok(None)) && !is_first {
                     self.known.lock().late[place.index()] = None;
                     return held;
                 }
@@ -161,26 +178,35 @@ impl QuorumSegments {
     fn note_late(&self, place: &Place, sent: Instant) {
         let bucket = place.bucket();
         // Under throttling, other places must not get this one's probes too.
-        if bucket.last_read() > Some(sent + HEDGE_MARGIN / 2) && !place.is_throttling() {
+        if bucket.last_read() > Some(sent + LATE_MARGIN / 2) && !place.is_throttling() {
             let late = &mut self.known.lock().late[place.index()];
             *late = Some((late.map_or(1, |(count, _)| count.saturating_add(1)), Instant::now()));
         }
     }
 
-    /// Notes that the place at `index` has given the `segment` of `key`. If the reader has begun with
-    /// that, and would expect it in a nearer place, then that one may have lost the whole backlog.
-    fn note_first_found(&self, key: ObjectKey, index: Option<usize>, segment: &Segment) {
-        let is_first = !std::mem::replace(&mut self.known.lock().has_verdict, true);
-        if is_first && let ObjectKey::Segment(at) = key {
-            self.note_segment(at.seq, segment);
-            if self.expected_place().is_some_and(|expected| Some(expected.index()) != index) {
-                self.known.lock().ask_all_until = Some(Instant::now());
-            }
+    /// Notes that of all places, the one at `index` has given the `segment` of `key`.
+    fn note_found_by_all(&self, key: ObjectKey, index: Option<usize>, segment: &Segment) {
+        let ObjectKey::Segment(Position { seq, .. }) = key else { panic!("{key} is no segment") };
+        let route = self.known.lock().route;
+        if route == Route::First {
+            self.note_segment(seq, segment);
         }
+        let is_named = self.named_place().map(|named| Some(named.index()) == index);
+        self.known.lock().route = match route {
+            // The named place may have lost the whole backlog.
+            Route::First if is_named == Some(false) => {
+                Route::All { from: seq, until: Instant::now() }
+            }
+            Route::All { from, .. } if seq < from || is_named != Some(true) => route,
+            _ => Route::Named,
+        };
     }
 
     fn note_end(&self) {
-        self.known.lock().ask_all_until.take_if(|until| *until <= Instant::now());
+        let route = &mut self.known.lock().route;
+        if !matches!(*route, Route::All { until, .. } if Instant::now() < until) {
+            *route = Route::Named;
+        }
     }
 
     async fn size_anywhere(&self, key: ObjectKey) -> Result<Option<u64>> {
@@ -214,6 +240,9 @@ impl QuorumSegments {
     fn note_segment(&self, seq: Seq, segment: &Segment) {
         let mut known = self.known.lock();
         known.acknowledged = known.acknowledged.max(segment.acknowledged);
+        if known.route == Route::First {
+            known.route = Route::Named;
+        }
         if segment.is_next_empty {
             known.empty = known.empty.max(seq + 1);
         }
@@ -222,15 +251,22 @@ impl QuorumSegments {
         }
     }
 
-    /// Notes that the place at `index` has the segment for which the probes wait.
-    fn note_found_in(&self, index: Option<usize>) -> LogEnd {
+    /// Notes that the place at `index` has the segment of `slot`, for which the probes wait.
+    fn note_found_in(&self, slot: Position, index: Option<usize>) -> LogEnd {
         if self.expected_place().is_none_or(|expected| Some(expected.index()) != index) {
-            self.known.lock().ask_all_until = Some(Instant::now() + ASK_ALL_FOR);
+            let until = Instant::now() + ASK_ALL_FOR;
+            self.known.lock().route = Route::All { from: slot.seq, until };
         }
         if index.is_some_and(|index| self.quorum.places()[index].is_silent(Kind::SegmentRead)) {
             self.known.lock().awaits_silent_before = Seq::MAX;
         }
         LogEnd::Filled
+    }
+
+    /// Whether most places have room for requests that only save time.
+    pub fn has_room(&self) -> bool {
+        let places = self.quorum.places().iter();
+        places.filter(|it| it.bucket().has_room()).count() >= self.quorum.majority()
     }
 
     /// Looks in every place for the segment of `slot`. Only a loss makes it wait for a slow one.
@@ -239,7 +275,7 @@ impl QuorumSegments {
         let probe = |at| self.quorum.probe_slot::<Segment>(ObjectKey::Segment(at));
         let mut verdicts = FuturesOrdered::from_iter([slot, slot.next()].map(probe));
         match verdicts.next().await.expect("two slots are probed")? {
-            Verdict::Entry(index, ..) => Ok(self.note_found_in(index)),
+            Verdict::Entry(index, ..) => Ok(self.note_found_in(slot, index)),
             Verdict::Free
                 if !was_stored && matches!(verdicts.next().await, Some(Ok(Verdict::Free))) =>
             {
@@ -270,7 +306,7 @@ impl QuorumSegments {
         tokio::select! {
             biased;
             found = Box::pin(self.judge(slot, stored, |key| self.quorum.read_slot(key))) => found,
-            index = Box::pin(arrival) => Ok(self.note_found_in(index)),
+            index = Box::pin(arrival) => Ok(self.note_found_in(slot, index)),
         }
     }
 
@@ -285,7 +321,7 @@ impl QuorumSegments {
         let keys @ [key, _] = [slot, slot.next()].map(ObjectKey::Segment);
         let mut verdicts = FuturesOrdered::from_iter(keys.map(ask));
         let this = match verdicts.next().await.expect("two slots are asked for")? {
-            Entry(index, ..) => return Ok(self.note_found_in(index)),
+            Entry(index, ..) => return Ok(self.note_found_in(slot, index)),
             verdict => verdict,
         };
         let next = verdicts.next().await.expect("two slots are asked for")?;
@@ -299,7 +335,7 @@ impl QuorumSegments {
         if let Entry(index, carrier, _) = &next
             && let Some(segment) = carrier.previous(slot.next())?
         {
-            self.note_found_in(*index);
+            self.note_found_in(slot.next(), *index);
             return self.carried(slot, [segment, carrier.clone()]).await;
         }
         // A segment without its carrier was not saved. One lost object and a silent place can hide it.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_bucket::format::Segment;
+use tidemark_bucket::timing::LATE_MARGIN;
 use tidemark_bucket::{Bucket, Nonce, Result};
 use tidemark_crdt::{LogId, Position, Seq};
 use tidemark_places::Places;
@@ -17,8 +18,8 @@ use super::{examine_log_end, read_carried};
 
 /// Short enough for replicas to converge in time, and long enough to add few requests.
 const CARRIER_CHECK_INTERVAL: Duration = Duration::from_secs(4);
-/// The next segment of a busy log is overdue after this long.
-const FIRST_QUORUM_CHECK_DELAY: Duration = Duration::from_millis(400);
+/// The next segment of a log is overdue no sooner than this.
+const MIN_QUORUM_CHECK_DELAY: Duration = Duration::from_millis(400);
 /// A write to an idle log shows within 3 s, even if it cannot reach the gatherer's place.
 const QUORUM_CHECK_INTERVAL: Duration = Duration::from_millis(1500);
 
@@ -62,11 +63,18 @@ impl SegmentReader {
         self.quorum.is_none()
     }
 
-    /// How long after the last segment to look for a second copy of the next, and how often then.
-    pub fn quiet_check_times(&self) -> (Duration, Duration) {
-        match self.quorum {
-            Some(_) => (FIRST_QUORUM_CHECK_DELAY, QUORUM_CHECK_INTERVAL),
-            None => (CARRIER_CHECK_INTERVAL, CARRIER_CHECK_INTERVAL),
+    /// How often to look for a second copy of a quiet log's next segment.
+    pub fn quiet_check_interval(&self) -> Duration {
+        if self.has_one_place() { CARRIER_CHECK_INTERVAL } else { QUORUM_CHECK_INTERVAL }
+    }
+
+    /// How long after a segment that has announced this `gap` the first such look is due. In a shortage most
+    /// segments are late, and an early look would only add to that.
+    pub fn first_quiet_check(&self, gap: Duration) -> Duration {
+        let interval = self.quiet_check_interval();
+        match self.quorum.as_ref().is_some_and(|quorum| quorum.has_room()) {
+            true => (gap + LATE_MARGIN).clamp(MIN_QUORUM_CHECK_DELAY, interval),
+            false => interval,
         }
     }
 
