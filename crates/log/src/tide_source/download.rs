@@ -11,8 +11,6 @@ use tokio::time::sleep;
 
 use super::Held;
 
-/// A download is late if no byte comes for this long, besides the place's round trip.
-const LATE_MARGIN: Duration = Duration::from_millis(300);
 /// The time between two looks in the nearest place during a download from another.
 const ARRIVAL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -156,6 +154,6 @@ pub(super) async fn unless_late<T>(
     tokio::select! {
         biased;
         read = watch.watch(read) => read,
-        () = until_late(place.distance() + LATE_MARGIN, &watch) => None,
+        () = until_late(place.late_after(), &watch) => None,
     }
 }

@@ -6,6 +6,8 @@
 //! - Only the *head*, the first slot that has not been fetched, is always worth a request to a far place.
 //!   A later slot is looked for in the nearest place, unless the probe is timed to hit.
 //! - Once the head is overdue, it is probed only as often as the reader's age needs.
+//! - When the tides come again, the reader has their backlog to read too. So for a moment, even timed probes of
+//!   later slots ask only the nearest place.
 //!
 //! This affects only time. One place's 404 shows nothing, and its tide needs a proof.
 
@@ -17,8 +19,12 @@ use tidemark_bucket::timing::{MAX_TIDE_GAP, VERIFY_404_AFTER, overdue_after};
 use tidemark_crdt::TideNo;
 use tokio::time::Instant;
 
+use crate::schedule::SLOTS_PER_CALIBRATION;
+
 /// The least time between two probes that ask the third place only for the reader's age.
 const CONFIRM_INTERVAL: Duration = Duration::from_millis(200);
+/// A reader has read the tides that were late, and has timed its probes anew, within this time.
+const RECOVERY_TIME: Duration = Duration::from_secs(1);
 /// So many tides in a row that were neither timed nor waited for are a backlog.
 const MIN_BACKLOG: TideNo = 24;
 /// After a tide that only a slow third place has, so many more are asked for there too.
@@ -54,7 +60,10 @@ pub(super) struct Pace {
     head: TideNo,
     /// When the last tide came, or else when the reading began.
     last_fetched: Instant,
-    /// What that tide has announced.
+    /// When a tide last came that was overdue, or the first.
+    resumed: Option<Instant>,
+    has_seen_end: bool,
+    /// What the last tide has announced.
     timing: SendTiming,
     has_acknowledgement: bool,
     /// The tides that have been fetched since a probe was last on time, or found the end.
@@ -73,6 +82,8 @@ impl Pace {
         Self {
             head: 0,
             last_fetched: now,
+            resumed: None,
+            has_seen_end: false,
             timing: SendTiming { gap_ms, steady: true, ..SendTiming::default() },
             has_acknowledgement: false,
             in_a_row: 0..0,
@@ -99,6 +110,7 @@ impl Pace {
         self.has_acknowledgement |= header.term_of(header.acknowledged) == Some(header.term);
         let Range { start, end } = self.in_a_row;
         self.in_a_row = if end == header.tide { start } else { header.tide }..header.tide + 1;
+        self.resumed = self.resumed.filter(|_| !self.is_overdue(now)).or(Some(now));
         (self.last_fetched, self.timing) = (now, timing);
     }
 
@@ -106,8 +118,14 @@ impl Pace {
         self.in_a_row.start = self.in_a_row.end;
     }
 
-    /// Notes that two places lack `tide`.
+    /// Notes that two places lack some tide.
+    pub fn on_end_seen(&mut self) {
+        self.has_seen_end = true;
+    }
+
+    /// The same for a fetch of `tide`.
     pub fn on_miss(&mut self, tide: TideNo) {
+        self.on_end_seen();
         if tide <= self.in_a_row.end {
             self.end_backlog();
         }
@@ -131,16 +149,24 @@ impl Pace {
     /// Whom to ask about `tide`. The probe `is_timed` if it is the first, and should hit.
     pub fn reach(&mut self, tide: TideNo, is_timed: bool, now: Instant) -> Reach {
         let is_silent = now - self.last_fetched > VERIFY_404_AFTER;
+        let is_recovering = self.resumed.is_some_and(|at| now - at < RECOVERY_TIME);
         match (tide <= self.head, self.is_overdue(now)) {
             _ if tide <= self.asks_all_up_to => Reach::All,
             (true, _) if is_silent => Reach::All,
             (true, true) => Reach::Confirming,
-            (false, true) => Reach::Nearest,
-            (_, false) if is_timed => Reach::Pair,
-            (false, false) if !self.take_spare(now) => Reach::Nearest,
-            (_, false) if self.take_turn_to_confirm(now) => Reach::Confirming,
-            (_, false) => Reach::Pair,
+            (false, is_overdue) if is_overdue || is_recovering => Reach::Nearest,
+            _ if is_timed => Reach::Pair,
+            (false, _) if !self.take_spare(now) => Reach::Nearest,
+            _ if self.take_turn_to_confirm(now) => Reach::Confirming,
+            _ => Reach::Pair,
         }
+    }
+
+    /// Whether the calibration probe of `tide` asks every place. Each slot gets one until the delay is known, but
+    /// only the usual few do so, once the reader has been at the end.
+    pub fn calibrates_everywhere(&mut self, tide: TideNo, now: Instant) -> bool {
+        tide.is_multiple_of(SLOTS_PER_CALIBRATION)
+            || !self.has_seen_end && self.take_turn_to_confirm(now)
     }
 
     /// Whether `tide` may come within this `time`, if the head has not come yet.
@@ -185,22 +211,41 @@ mod tests {
     use super::Reach::*;
     use super::*;
 
-    /// A reader that has had the tides up to 9 at their gap of 50 ms, and the time of the last.
+    /// A reader that has had the tides up to 99 at their gap of 50 ms, and the time of the last.
     fn in_step(steady: bool) -> (Pace, Instant) {
         let began = Instant::now();
-        let (mut pace, now) = (Pace::new(began), began + Duration::from_secs(5));
-        let header = TideHeader { tide: 9, acknowledged: 8, ..TideHeader::first(Nonce(1)) };
-        pace.on_fetched(&header, SendTiming { gap_ms: 50, steady, ..SendTiming::default() }, now);
-        pace.set_head(10);
+        let (mut pace, mut now) = (Pace::new(began), began);
+        for tide in 1..=99 {
+            now += Duration::from_millis(50);
+            fetch(&mut pace, tide, steady, now);
+        }
         (pace, now)
+    }
+
+    fn fetch(pace: &mut Pace, tide: TideNo, steady: bool, now: Instant) {
+        let header = TideHeader { tide, acknowledged: tide - 1, ..TideHeader::first(Nonce(1)) };
+        pace.on_fetched(&header, SendTiming { gap_ms: 50, steady, ..SendTiming::default() }, now);
+        pace.set_head(tide + 1);
+    }
+
+    #[test]
+    fn timed_probes_ask_two_places_again_a_second_after_the_tides_have_resumed() {
+        let (mut pace, came) = in_step(true);
+        let mut now = came + Duration::from_secs(2);
+        for tide in 100..130 {
+            fetch(&mut pace, tide, true, now);
+            let reaches = [1, 2].map(|ahead| pace.reach(tide + ahead, true, now));
+            assert_eq!(reaches, [Pair, if tide < 120 { Nearest } else { Pair }], "{tide}");
+            now += Duration::from_millis(50);
+        }
     }
 
     #[test]
     fn only_a_few_untimed_probes_behind_the_head_ask_a_second_place() {
         let (mut pace, now) = in_step(true);
-        let reaches = Vec::from_iter((10..16).map(|tide| pace.reach(tide, false, now)));
+        let reaches = Vec::from_iter((100..106).map(|tide| pace.reach(tide, false, now)));
         assert_eq!(reaches, [Confirming, Pair, Pair, Pair, Nearest, Nearest]);
-        assert_eq!([pace.reach(10, false, now), pace.reach(16, true, now)], [Pair, Pair]);
+        assert_eq!([pace.reach(100, false, now), pace.reach(106, true, now)], [Pair, Pair]);
     }
 
     #[test]
@@ -213,8 +258,8 @@ mod tests {
         ] {
             let (mut pace, came) = in_step(steady);
             let now = came + Duration::from_millis(ms);
-            assert_eq!(pace.reach(10, true, now), head, "{steady}, {ms}");
-            assert_eq!(pace.reach(11, true, now) == Nearest, is_paced, "{steady}, {ms}");
+            assert_eq!(pace.reach(100, true, now), head, "{steady}, {ms}");
+            assert_eq!(pace.reach(101, true, now) == Nearest, is_paced, "{steady}, {ms}");
             assert_eq!(!pace.probe_interval(now).is_zero(), is_paced, "{steady}, {ms}");
         }
     }

@@ -46,7 +46,7 @@ use crate::source::SlotSource;
 
 /// A tide that one place has had for this long is no longer expected in another.
 const MAX_LAG: Duration = Duration::from_millis(300);
-/// The time between two GETs of a tide that the witness has and the nearest place lacks.
+/// The time between two GETs of a tide that the witness has and the nearest place lacks, if that has room.
 const RETRY_DELAY: Duration = Duration::from_millis(15);
 /// The nearest place gets at least this long to catch up with the witness.
 const MIN_PATIENCE: Duration = Duration::from_millis(100);
@@ -344,7 +344,7 @@ impl QuorumTides {
                 self.detours[near.index()].record(has_arrived);
                 return tide;
             }
-            sleep(RETRY_DELAY).await;
+            sleep(if near.bucket().has_room() { RETRY_DELAY } else { MIN_PATIENCE }).await;
         }
     }
 
@@ -358,11 +358,10 @@ impl QuorumTides {
         let objects = answers.iter().flat_map(|(_, it)| it.both());
         let is_hit = objects.filter(|&it| it != Held::Nothing).count() >= 2;
         let size = answers.iter().find_map(|(_, answer)| answer.size);
+        if size.is_none() {
+            self.pace.lock().on_end_seen();
+        }
         Ok(size.filter(|&it| is_hit || may_be_seal(it) || self.is_proven(tide)))
-    }
-
-    fn take_turn_to_confirm(&self) -> bool {
-        self.pace.lock().take_turn_to_confirm(Instant::now())
     }
 
     /// See [`probe_beyond`].
@@ -452,7 +451,8 @@ impl SlotSource<Tide> for QuorumTides {
 
     fn size_of(self: Arc<Self>, key: ObjectKey) -> BoxFuture<'static, Result<Option<u64>>> {
         let probe = async move {
-            if self.is_slow.load(Relaxed) && !self.take_turn_to_confirm() {
+            if self.is_slow.load(Relaxed) && !self.pace.lock().take_turn_to_confirm(Instant::now())
+            {
                 return Err(Error::Unreachable("the far places are slow".into()));
             }
             self.size_in_majority(number_of(key)).await
@@ -460,14 +460,13 @@ impl SlotSource<Tide> for QuorumTides {
         probe.boxed()
     }
 
-    /// Each slot is calibrated until the delay is known. Only a few of those probes ask every place.
+    /// Most of these ask only the place that sets the pace.
     fn calibrate(self: Arc<Self>, key: ObjectKey) -> BoxFuture<'static, Result<Option<u64>>> {
         let probe = async move {
-            if self.take_turn_to_confirm() {
-                return self.size_in_majority(number_of(key)).await;
-            }
-            if self.is_slow.load(Relaxed) {
-                return Err(Error::Unreachable("the far places are slow".into()));
+            if self.is_slow.load(Relaxed)
+                || self.pace.lock().calibrates_everywhere(number_of(key), Instant::now())
+            {
+                return self.size_of(key).await;
             }
             let pair @ [near, witness] = self.pair();
             let first = if self.expected.lock().lag(pair).is_zero() { near } else { witness };

@@ -108,6 +108,13 @@ impl Sighting {
         is_proof(&std::array::from_fn::<_, 3, _>(counted))
     }
 
+    /// Whether there is no proof, but would be one if `place` had the twin of the tide that it has shown.
+    pub fn lacks_only(&self, place: usize) -> bool {
+        let mut objects = self.objects;
+        objects[place][1] = objects[place][1].or(objects[place][0]);
+        is_proof(&objects) && !is_proof(&self.objects)
+    }
+
     /// Each place that has shown an object, and when it last showed a new one.
     pub fn holders(self) -> impl Iterator<Item = (usize, Moment)> {
         self.shown_at.into_iter().enumerate().filter_map(|(place, at)| Some((place, at?)))

@@ -4,14 +4,15 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use tidemark_crdt::TideNo;
 use tidemark_places::{Answers, Place, Subset};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{MAX_LAG, MIN_PATIENCE, QuorumTides};
 use crate::tide_source::TermSource;
+use crate::tide_source::download::unless_late;
 use crate::tide_source::pace::Phase;
 use crate::tide_source::requests::{Answer, Lease, Request};
 use crate::tide_source::sightings::Held;
@@ -31,13 +32,16 @@ impl QuorumTides {
             (pace.phase(), pace.expects_more())
         };
         let has_glanced = tide <= self.last_glanced.load(Relaxed) && phase == Phase::InStep;
-        if expects_more && (has_glanced || phase == Phase::Backlog) {
+        let pair @ [near, _] = self.pair();
+        let is_short = phase != Phase::NewTerm && pair.iter().any(|it| it.bucket().is_short());
+        if expects_more && (has_glanced || is_short || phase == Phase::Backlog) {
             // The tide that acknowledges it is being fetched. A pause can use up only one of these.
-            sleep(self.pair()[1].distance() + MIN_PATIENCE).await;
+            sleep(pair[1].distance() + MIN_PATIENCE).await;
             sleep(PROOF_INTERVAL).await;
         }
+        self.complete_in(near, tide).await;
         while !self.is_proven_once_checked(tide).await {
-            // Often only the twin in the nearest place was too late for the probe.
+            self.quorum.wait_for_turn(2).await;
             let (sent, before) = (Instant::now(), self.sightings.lock().of(tide));
             let is_stored = |answers: &Answers<Answer>| {
                 let usable = self
@@ -64,6 +68,18 @@ impl QuorumTides {
             }
             sleep(interval).await;
             interval = MAX_PROOF_INTERVAL.min(2 * interval);
+        }
+    }
+
+    /// Asks only `near`, if its objects are all that the proof of `tide` lacks. Often only the twin there was too
+    /// late for the probe.
+    async fn complete_in(&self, near: &Place, tide: TideNo) {
+        let (sent, seen) = (Instant::now(), self.sightings.lock().of(tide));
+        if seen.lacks_only(near.index()) {
+            let head = near.with_lease(Box::pin(Request::Head.send(near.clone(), self.id(tide))));
+            if let Some(answer) = unless_late(near, head.map(Result::ok)).await {
+                self.record(tide, &[(near.index(), answer.both())], sent);
+            }
         }
     }
 
