@@ -1,4 +1,4 @@
-//! A machine with unlimited threads, a virtual clock and a bucket in memory.
+//! A machine with unlimited threads, a virtual clock and buckets in memory.
 
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, mpsc};
@@ -22,14 +22,13 @@ const STORE_LATENCY: Duration = Duration::from_millis(12);
 /// The limit on a run in virtual time. A run that takes longer has deadlocked, or lost a wake-up.
 const RUN_TIMEOUT: Duration = Duration::from_secs(600);
 /// The limit on a run in real time. A run blocks forever if a thread is descheduled while it holds
-/// a lock that is not Shuttle's, which means that the product takes a lock while it borrows from a
-/// `watch` channel.
+/// a lock that is not Shuttle's, such as one of the `bucket` crate.
 const REAL_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// What a scenario runs on.
 #[derive(Clone)]
 pub struct Machine {
-    store: InMemory,
+    stores: [InMemory; 3],
     env: Env,
     preempting: Arc<AtomicBool>,
 }
@@ -65,7 +64,8 @@ fn run_seed<F: Future<Output = ()> + 'static>(seed: u64, scenario: fn(Machine) -
     runner.run(move || {
         let (began, running) = (Instant::now(), Arc::new(AtomicUsize::new(0)));
         let env = Env::new(Arc::new(Threads::start(seed, running.clone())));
-        let machine = Machine { store: InMemory::new(), env, preempting: preempting.clone() };
+        let stores = [(); 3].map(|()| InMemory::new());
+        let machine = Machine { stores, env, preempting: preempting.clone() };
         let scenario = shuttle::future::spawn_local(scenario(machine));
         while !scenario.is_finished() || running.load(Ordering::Relaxed) > 0 {
             assert!(began.elapsed() < RUN_TIMEOUT, "the scenario does not end");
@@ -81,20 +81,33 @@ impl Machine {
         &self.env
     }
 
-    /// A new client of the one bucket.
+    /// A new client of the first bucket.
     pub fn bucket(&self) -> Bucket {
+        self.place(0)
+    }
+
+    /// A new client of one of the three buckets.
+    pub fn place(&self, index: usize) -> Bucket {
         let latency = ThrottleConfig {
             wait_get_per_call: STORE_LATENCY,
             wait_put_per_call: STORE_LATENCY,
             wait_list_per_call: STORE_LATENCY,
             ..ThrottleConfig::default()
         };
-        Bucket::new(Arc::new(ThrottledStore::new(self.store.clone(), latency)), self.env.clone())
+        Bucket::new(
+            Arc::new(ThrottledStore::new(self.stores[index].clone(), latency)),
+            self.env.clone(),
+        )
     }
 
     /// A new, empty disk.
     pub fn disk(&self) -> Bucket {
         Bucket::local(Arc::new(InMemory::new()), self.env.clone())
+    }
+
+    /// Undoes [`Self::stop_preempting`].
+    pub fn start_preempting(&self) {
+        self.preempting.store(true, Ordering::Relaxed);
     }
 
     /// Deschedules no more threads, so that calls can be expected to finish in time.

@@ -8,11 +8,13 @@ use std::time::Duration;
 
 use serde_json::json;
 use tidemark_api::{JsonOp, parse_batch};
-use tidemark_bucket::format::Settings;
+use tidemark_bucket::format::{Manifest, PlaceInfo, Settings};
 use tidemark_bucket::sst::Readahead;
+use tidemark_bucket::{Nonce, ObjectKey};
 use tidemark_compactor::Compactor;
 use tidemark_crdt::{RowKey, RowValue};
 use tidemark_lsm::CompactionOptions;
+use tidemark_places::{Places, Subset};
 use tidemark_races::Machine;
 use tidemark_replica::{Config, Hold, Outcome, Pull, Replica, RequestOptions, Session};
 use tokio::time::sleep;
@@ -39,15 +41,39 @@ pub async fn init(machine: &Machine) {
     tidemark_bucket::init(&machine.bucket(), SETTINGS).await.unwrap();
 }
 
+/// As [`init`], for a quorum of the machine's three buckets.
+pub async fn init_quorum(machine: &Machine) {
+    let list = ["a", "b", "c"].map(|name| format!("{name}=s3://{name}").parse().unwrap());
+    let first = Manifest::new(Nonce(1), Nonce(2), SETTINGS).in_quorum(list.into());
+    for index in 0..3 {
+        machine.place(index).put(ObjectKey::Manifest, first.encode()).await.unwrap();
+    }
+    places(machine).await.quorum().unwrap().begin_marks(Subset::ALL).await.unwrap();
+}
+
+/// New clients of the database, in either layout. In a quorum, the process is in a random region.
+async fn places(machine: &Machine) -> Places {
+    let stored = machine.bucket().get(ObjectKey::Manifest).await.unwrap().unwrap();
+    let manifest = Manifest::decode(&stored).unwrap();
+    let (list, clients) = (manifest.places.quorum.clone(), machine.clone());
+    if list.is_empty() {
+        return machine.bucket().into();
+    }
+    let connect =
+        move |place: &PlaceInfo| Ok(clients.place(list.iter().position(|it| it == place).unwrap()));
+    let nearest = machine.env().random() as usize % 3;
+    Places::new(machine.bucket(), connect).in_quorum(&manifest, nearest).unwrap()
+}
+
 pub async fn compactor(machine: &Machine) -> Compactor {
     let config =
         tidemark_compactor::Config { name: "c".into(), tide_gap: None, compaction: COMPACTION };
-    Compactor::start(machine.bucket(), machine.bucket(), config).await.unwrap()
+    Compactor::start(places(machine).await, places(machine).await, config).await.unwrap()
 }
 
 pub async fn replica(machine: &Machine, hold: Hold, memory: u64) -> Replica {
     let config = Config { hold, memory, compaction: COMPACTION, ..Config::default() };
-    Replica::start(machine.bucket(), machine.disk(), config).await.unwrap()
+    Replica::start(places(machine).await, machine.disk(), config).await.unwrap()
 }
 
 pub fn keys() -> Vec<RowKey> {

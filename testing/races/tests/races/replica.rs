@@ -46,6 +46,28 @@ fn reads_agree_with_their_versions_with_nothing_cached() {
     explore(12, |machine| sessions(machine, Hold::Hot, 4000));
 }
 
+/// Every read goes to the buckets, and shares their clients with the tasks that pull and push. A
+/// quorum starts so many tasks that a long run would take Shuttle minutes.
+#[test]
+fn reads_agree_with_their_versions_in_a_quorum() {
+    explore(12, |machine| async move {
+        machine.stop_preempting();
+        cluster::init_quorum(&machine).await;
+        let _compactor = cluster::compactor(&machine).await;
+        let start = || cluster::replica(&machine, Hold::Hot, 4000);
+        let (replicas, shown) = ([start().await, start().await], Shown::default());
+        join_all(replicas.iter().map(Replica::ready)).await;
+
+        machine.start_preempting();
+        let start = |first| machine.env().spawn(client(replicas.clone(), first, shown.clone()));
+        let clients = [0, 1, 2].map(start);
+        pause(4000).await;
+        machine.stop_preempting();
+        let writers = join_all(clients).await;
+        assert!(check_final_count(&machine, &writers).await > 0);
+    });
+}
+
 #[test]
 fn a_shutdown_loses_no_saved_write_and_stores_no_refused_one() {
     explore(60, |machine| async move {

@@ -1,6 +1,6 @@
-//! Tokio, with task-local values that work under Shuttle.
+//! Tokio, with task-local values and `watch` channels that work under Shuttle.
 //!
-//! Tokio keeps such a value in a thread-local variable while its task is polled. All of Shuttle's
+//! Tokio keeps a task-local value in a thread-local variable while its task is polled. All of Shuttle's
 //! threads share one system thread and can be switched in the middle of a poll, so here the
 //! variable belongs to Shuttle's thread.
 
@@ -11,6 +11,13 @@ use std::task::{Context, Poll};
 #[doc(hidden)]
 pub use shuttle::thread_local as __thread_local;
 pub use tokio::*;
+
+/// As [`tokio::sync`].
+pub mod sync {
+    pub use tokio::sync::*;
+
+    pub mod watch;
+}
 
 /// Declares a [`LocalKey`].
 #[macro_export]
