@@ -66,6 +66,7 @@ spec:
             httpGet: { port: http, path: "/readyz?for=reads" }
             periodSeconds: 2
             timeoutSeconds: 2
+          # There is no limit on CPU, so that a busy replica can use the node's idle cores.
           resources:
             requests: { cpu: 250m, memory: 1Gi }
             limits: { memory: 1Gi }

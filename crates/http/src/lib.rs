@@ -4,6 +4,7 @@
 //!
 //! - `listener` accepts connections, `slots` limits their number, and `tls` encrypts them.
 //!   Until one has shown a valid token, `provisional` bounds its CPU and `slots` its memory.
+//! - `threads` moves connections to further threads while the main one is busy.
 //! - `connection` serves one. Under it, `timeout_stream` gives every wait on the client a deadline,
 //!   and `socket` can tell at any moment whether the client is still there.
 //! - `http2` takes over a connection that starts with its preface, and reads through
@@ -41,6 +42,7 @@ mod slots;
 mod socket;
 mod spool;
 mod stream_table;
+mod threads;
 mod timeout_stream;
 mod tls;
 mod token_usage;
@@ -58,6 +60,7 @@ pub use problem::{KeyedFields, Problem};
 pub use read_shares::ReadShares;
 pub use slots::Slots;
 pub use spool::Spool;
+pub use threads::{ServingThreads, StopGuard, ThreadHost};
 pub use tls::Certificate;
 pub use unsent::{AnswerMemory, Unsent};
 

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::net::{TcpListener, TcpSocket};
+use tokio::time::sleep;
 
 use super::connection::{self, Connection};
 use super::pauses::Backlog;
@@ -13,8 +14,10 @@ use super::provisional::{Scheduler, network_of};
 use super::pushback::RefusalBudget;
 use super::socket::is_readable;
 use super::stream_table::TableRoom;
-use super::{Budget, Certificate, Handler, Slots};
+use super::{Budget, Certificate, Handler, ServingThreads, Slots};
 
+/// How often the handler is asked for the last pause, and each thread's load is measured.
+pub(super) const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// When a replica fails, all of its clients come to the next one at once.
 const BACKLOG: u32 = 4096;
 /// `h2` may keep room for this many streams of clients that may only read, or for four times as many
@@ -45,12 +48,25 @@ impl Listener {
 
     /// Serves `handler` to as many clients as `connections` allows. Dropping the future closes the
     /// port, and lets the open connections finish. HTTP/2 connections share `streams`.
-    pub async fn serve(self, handler: Arc<impl Handler>, connections: Slots, streams: Budget) {
-        let (backlog, report_pauses) = Backlog::of_listener(handler.clone());
+    pub async fn serve(
+        self,
+        handler: Arc<impl Handler>,
+        connections: Slots,
+        streams: Budget,
+        threads: ServingThreads,
+    ) {
+        let (backlog, report_pause) = Backlog::of_listener();
+        let run_checks = async {
+            loop {
+                sleep(CHECK_INTERVAL).await;
+                report_pause(handler.resumed_at());
+                backlog.clear_if_empty(|| !is_readable(&self.socket));
+                threads.sample_main();
+            }
+        };
         tokio::select! {
-            () = report_pauses => {}
-            () = backlog.clear_when_empty(|| !is_readable(&self.socket)) => {}
-            () = self.accept(handler, connections, streams, &backlog) => {}
+            () = run_checks => {}
+            () = self.accept(handler.clone(), connections, streams, &backlog, &threads) => {}
         }
     }
 
@@ -60,11 +76,12 @@ impl Listener {
         connections: Slots,
         streams: Budget,
         backlog: &Backlog,
+        threads: &ServingThreads,
     ) {
-        let threads = tokio::runtime::Handle::current().metrics().num_workers();
+        let workers = tokio::runtime::Handle::current().metrics().num_workers();
         let start =
             |handler: Arc<_>| Scheduler::start(move |it| Handler::shows_token(&*handler, it));
-        let schedulers: Vec<_> = (0..threads).map(|_| start(handler.clone())).collect();
+        let schedulers: Vec<_> = (0..workers).map(|_| start(handler.clone())).collect();
         let entries = streams.limit().saturating_mul(4).max(MIN_TABLE_ENTRIES);
         let tables = [entries; 2].map(TableRoom::new);
         let refusals = Arc::<RefusalBudget>::default();
@@ -74,7 +91,7 @@ impl Listener {
                 Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => continue,
                 Err(error) => {
                     tracing::error!(%error, "cannot accept a connection; is `ulimit -n` too low?");
-                    tokio::time::sleep(Duration::from_millis(100)).await;
+                    sleep(Duration::from_millis(100)).await;
                     continue;
                 }
             };
@@ -87,7 +104,8 @@ impl Listener {
             let (served, handler) = (connection.clone(), handler.clone());
             let tls = self.tls.as_deref().map(Certificate::acceptor);
             let serving = async move { connection::serve(&served, tls, &*handler).await };
-            scheduler.add(connection, address, evicted, Box::pin(serving));
+            let serving = threads.serve(connection.clone(), Box::pin(serving));
+            scheduler.add(connection, address, evicted, serving);
         }
     }
 }

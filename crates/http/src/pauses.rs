@@ -6,17 +6,12 @@
 
 use std::convert::Infallible;
 use std::future::pending;
-use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
-use super::Handler;
-
-/// How often the handler is asked for the last pause.
-const PAUSE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// A socket that was full gets more from its client within this long of being read.
 const QUIET_TIME: Duration = Duration::from_millis(400);
 
@@ -29,17 +24,13 @@ pub struct Backlog {
 }
 
 impl Backlog {
-    /// The backlog of a listener, and the task that tells it and its connections of each pause.
-    pub fn of_listener(handler: Arc<impl Handler>) -> (Self, impl Future<Output = ()>) {
+    /// The backlog of a listener, and the function that tells it and its connections of the last pause.
+    pub fn of_listener() -> (Self, impl Fn(Option<Instant>)) {
         let (pauses, resumed_at) = watch::channel(None);
-        let report_pauses = async move {
-            loop {
-                sleep(PAUSE_CHECK_INTERVAL).await;
-                let latest = handler.resumed_at();
-                pauses.send_if_modified(|known| std::mem::replace(known, latest) != latest);
-            }
+        let report_pause = move |latest| {
+            pauses.send_if_modified(|known| std::mem::replace(known, latest) != latest);
         };
-        (Self { resumed_at, cleared: Mutex::new(None) }, report_pauses)
+        (Self { resumed_at, cleared: Mutex::new(None) }, report_pause)
     }
 
     /// The backlog of a socket that is told of no pause.
@@ -73,15 +64,12 @@ impl Backlog {
         }
     }
 
-    /// As [`Self::clear_when_quiet`], for a listener. Connections wait only in its queue, so it is
-    /// enough to find that empty once.
-    pub async fn clear_when_empty(&self, is_empty: impl Fn() -> bool) {
-        loop {
-            sleep(PAUSE_CHECK_INTERVAL).await;
-            let resumed_at = *self.resumed_at.borrow();
-            if self.predates(resumed_at) && is_empty() {
-                *self.cleared.lock() = resumed_at;
-            }
+    /// Clears the backlog of a listener. Connections wait only in its queue, so it is enough to find
+    /// that empty once.
+    pub fn clear_if_empty(&self, is_empty: impl Fn() -> bool) {
+        let resumed_at = *self.resumed_at.borrow();
+        if self.predates(resumed_at) && is_empty() {
+            *self.cleared.lock() = resumed_at;
         }
     }
 }

@@ -13,7 +13,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::{RecvFlags, recv};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
-use tokio::task::coop;
+use tokio::task::{coop, yield_now};
 
 /// If this many bytes were waiting in a socket, it may have been full, with more behind them.
 const NEARLY_FULL: u64 = 32 << 10;
@@ -54,6 +54,20 @@ impl Socket {
             reads: 0,
             times_full: 0,
         })))
+    }
+
+    /// Makes the caller's runtime watch the socket. If that fails, the earlier runtime goes on doing
+    /// so, which only costs a wake-up of its thread for each event.
+    pub async fn register_here(&self) {
+        let copy = self.0.lock().stream.as_fd().try_clone_to_owned();
+        let Ok(stream) = copy.and_then(|it| TcpStream::from_std(it.into())) else { return };
+        // The runtime must learn the socket's state first. A read that has to wait counts as proof
+        // that the socket is empty, and so that the next request is new.
+        yield_now().await;
+        if is_readable(&stream) {
+            stream.readable().await.ok();
+        }
+        self.0.lock().stream = stream;
     }
 
     /// The addresses of the client and of the server.

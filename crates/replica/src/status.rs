@@ -17,7 +17,7 @@ use crate::{Hold, Replica};
 const MAX_MANIFEST_AGE: Duration = Duration::from_millis(500);
 /// A status waits this long for the bucket, and then describes the last manifest seen.
 const MANIFEST_TIMEOUT: Duration = Duration::from_secs(1);
-const TICK_INTERVAL: Duration = Duration::from_millis(250);
+pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(250);
 const TICKS_PER_METRICS_UPDATE: u64 = 4;
 
 /// A replica's state, for people and their dashboards.
@@ -173,8 +173,7 @@ impl Replica {
 pub(crate) async fn run_ticks(shared: Arc<Shared>) {
     for tick in 0u64.. {
         tokio::time::sleep(TICK_INTERVAL).await;
-        shared.check_for_suspend();
-        shared.lock().tick();
+        shared.lock_after_suspend_check().tick();
         if tick.is_multiple_of(TICKS_PER_METRICS_UPDATE) && !shared.is_reaper {
             publish_metrics(&shared);
         }

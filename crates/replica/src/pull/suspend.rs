@@ -21,5 +21,5 @@ pub(super) async fn settle_suspend(shared: &Shared) {
             place.believe_suspected_time();
         }
     }
-    shared.check_for_suspend();
+    drop(shared.lock_after_suspend_check());
 }

@@ -28,6 +28,8 @@ pub(super) struct Health {
     new_term_at: Option<Instant>,
     started: Instant,
     last_tick: Instant,
+    /// The last tick of each [serving thread](crate::admission::cpu::serving_thread).
+    thread_ticks: Vec<Instant>,
     /// The wall clock at the last tick.
     last_wall_ms: Option<u64>,
     /// The time that the timer has missed since `current_at` was recorded.
@@ -45,6 +47,7 @@ impl Health {
             new_term_at: None,
             started: now,
             last_tick: now,
+            thread_ticks: vec![now],
             last_wall_ms: None,
             missed: Duration::ZERO,
             resumed_at: None,
@@ -131,7 +134,9 @@ impl Health {
     }
 
     /// Records that the process is running. This must come before every check above.
-    pub fn tick(&mut self, now: Instant, wall_ms: u64) {
+    ///
+    /// A pause of one `thread` counts as well, since requests have waited in that thread's sockets.
+    pub fn tick(&mut self, now: Instant, wall_ms: u64, thread: usize) {
         let mut since_last = now - std::mem::replace(&mut self.last_tick, now);
         let last_wall_ms = self.last_wall_ms.replace(wall_ms).unwrap_or(wall_ms);
         let by_wall = Duration::from_millis(wall_ms.saturating_sub(last_wall_ms));
@@ -139,6 +144,10 @@ impl Health {
             self.missed = self.missed.saturating_add(by_wall - since_last);
             since_last = by_wall;
         }
+        if self.thread_ticks.len() <= thread {
+            self.thread_ticks.resize(thread + 1, now);
+        }
+        since_last = since_last.max(now - std::mem::replace(&mut self.thread_ticks[thread], now));
         if since_last > PAUSE_THRESHOLD {
             tracing::warn!(paused_for = ?since_last, "this process was paused");
             self.resumed_at = Some(now);
@@ -158,6 +167,19 @@ mod tests {
         assert_eq!(health.followed_until(), at(20));
         health.record_pull(at(41), at(42));
         assert_eq!(health.followed_until(), at(42));
+    }
+
+    #[test]
+    fn a_pause_of_one_thread_counts_although_the_others_run() {
+        for (paused, running) in [(0, 1), (1, 0)] {
+            let start = Instant::now();
+            let (mut health, at) = (Health::new(start), |s| start + Duration::from_secs(s));
+            health.tick(at(0), 0, paused);
+            (0..=3).for_each(|second| health.tick(at(second), 0, running));
+            assert!(!health.may_predate_pause(at(3)));
+            health.tick(at(3), 0, paused);
+            assert!(health.may_predate_pause(at(3)));
+        }
     }
 
     #[test]

@@ -45,8 +45,7 @@ pub(super) async fn check_not_given_up(
         }
     }
     let saved_at = Instant::now();
-    shared.check_for_suspend();
-    if !shared.lock().may_be_repaired(log, stamped_at, saved_at) {
+    if !shared.lock_after_suspend_check().may_be_repaired(log, stamped_at, saved_at) {
         return Ok(());
     }
     let has_report = async {

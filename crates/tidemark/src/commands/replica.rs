@@ -12,6 +12,9 @@ use crate::flags::{self, BucketFlag};
 use crate::process;
 use crate::server::{ServerFlags, ServiceFlags};
 
+/// More threads would mostly wait for the replica's lock.
+const MAX_DEFAULT_THREADS: usize = 8;
+
 #[derive(Debug, clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -70,10 +73,10 @@ pub struct Args {
     #[arg(value_parser = flags::tide_gap)]
     tide_gap: Option<Duration>,
 
-    /// Threads that answer requests. One thread uses the least CPU, if it is enough for the load
+    /// The most threads that answer requests. A replica uses only as many as its load needs
+    /// [default: one for each core, up to 8]
     #[arg(long, env = "TIDEMARK_THREADS", value_name = "N", help_heading = "Tuning")]
-    #[arg(default_value = "1")]
-    threads: NonZeroUsize,
+    threads: Option<NonZeroUsize>,
 }
 
 impl Args {
@@ -98,10 +101,15 @@ impl Args {
         let url = &self.bucket.to_string();
         let mut service = self.service;
         service.spool_folder = Some(self.data.clone());
+        let default_threads = || process::cores().min(MAX_DEFAULT_THREADS);
+        service.serving_threads = match self.threads.map_or_else(default_threads, usize::from) {
+            1 => 0,
+            threads => threads,
+        };
         let open = async {
             let replica = Replica::open(url, &self.data, config).await;
             replica.map(Node::Replica).with_context(|| format!("cannot open {url}"))
         };
-        process::run(self.threads.get(), self.server.serve(service, &region, open))
+        process::run(1, self.server.serve(service, &region, open))
     }
 }

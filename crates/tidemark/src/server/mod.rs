@@ -1,6 +1,7 @@
 //! The lifecycle of a replica or a compactor as a process: listen, open, serve, shut down.
 
 mod reload;
+mod threads;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -14,15 +15,14 @@ use tidemark_access::{AuditLog, Tokens};
 use tidemark_origin::{Origin, OriginPolicy};
 
 use self::reload::Reloadable;
+use self::threads::{ReplicaHost, batch_while_busy};
 use crate::api::{Access, Api, Limits, Node};
 use crate::telemetry::{Telemetry, TransferPrices};
 use crate::{flags, process};
-use tidemark_http::{Budget, Certificate, Listener, Slots, Spool, Unsent};
+use tidemark_http::{Budget, Certificate, Listener, ServingThreads, Slots, Spool, Unsent};
 
 /// Enough for a balancer that checks every second, and needs two failures.
 const EXPOSED_DRAIN: Duration = Duration::from_secs(5);
-/// With so many requests in flight, they take so long on average that a millisecond more matters little.
-const MIN_REQUESTS_TO_BATCH: usize = 128;
 const AUDIT_FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A server's address, authentication and limits.
@@ -112,6 +112,10 @@ pub struct ServiceFlags {
     /// Where huge answers wait for their clients.
     #[arg(skip)]
     pub spool_folder: Option<PathBuf>,
+
+    /// How many threads may take the connections over from the main one.
+    #[arg(skip)]
+    pub serving_threads: usize,
 }
 
 impl ServiceFlags {
@@ -120,6 +124,7 @@ impl ServiceFlags {
         allow_origin: Vec::new(),
         audit_log: None,
         spool_folder: None,
+        serving_threads: 0,
     };
 }
 
@@ -145,7 +150,7 @@ impl ServerFlags {
         })?;
         let limits = self.limits(service.spool_folder);
         let (connections, requests) = (limits.connections.clone(), limits.requests.clone());
-        tidemark_batching::only_while(move || requests.used() >= MIN_REQUESTS_TO_BATCH);
+        batch_while_busy(requests.clone());
         tracing::info!(url = %listener.url(), tokens = access.tokens.is_some(), "listening");
         let (fetched, sent) = (self.dollars_per_gb, self.dollars_per_gb_sent);
         let prices = TransferPrices { fetched, sent: sent.unwrap_or(fetched) };
@@ -154,13 +159,22 @@ impl ServerFlags {
         tokio::spawn(Reloadable { access: access.clone(), certificate }.run_reloads(hangups));
         // Room for as many watches as HTTP/1.1 allows, beside the requests that are being answered.
         let streams = Budget::new(self.max_connections.saturating_add(self.max_requests));
-        let accepting = tokio::spawn(listener.serve(api.clone(), connections, streams));
+        let threads = ServingThreads::with_main();
+        let accepting =
+            tokio::spawn(listener.serve(api.clone(), connections, streams, threads.clone()));
 
         let node = tokio::select! {
             node = open => node?,
             () = &mut stop => return Ok(()),
         };
         let failed = node.failed();
+        let _stop_threads = match &node {
+            Node::Replica(replica) => {
+                let host = ReplicaHost { replica: replica.clone(), requests };
+                Some(threads.allow(service.serving_threads, host))
+            }
+            Node::Compactor(..) => None,
+        };
         api.open(node);
         tokio::select! {
             error = failed => return Err(error.into()),

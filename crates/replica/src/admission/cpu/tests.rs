@@ -2,6 +2,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use futures::FutureExt;
 use tidemark_bucket::Env;
 use tokio::sync::oneshot::Receiver;
 use tokio::sync::oneshot::error::TryRecvError;
@@ -16,7 +17,7 @@ fn index(kind: RequestKind) -> usize {
     KINDS.iter().position(|it| *it == kind).unwrap()
 }
 
-/// A thread that takes 1 ms for each turn, and serves its queues as `run_rounds` does.
+/// A thread that takes 1 ms for each turn, and serves its queues as `Rounds::run` does.
 struct Model {
     queues: Queues,
     now: Instant,
@@ -279,7 +280,7 @@ fn background_work_slows_down_and_costs_no_request() {
 async fn other_tasks_do_not_wait_behind_a_flood_of_requests() {
     let (load, served) = (Arc::new(CpuLoad::new()), Arc::new(AtomicUsize::new(0)));
     let (env, rounds) = (Env::system(0), load.clone());
-    let _rounds = env.spawn(async move { rounds.run_rounds().await });
+    let _rounds = env.spawn(async move { rounds.main.run().await });
     let request = |_| {
         let (load, served) = (load.clone(), served.clone());
         env.spawn(async move {
@@ -292,4 +293,27 @@ async fn other_tasks_do_not_wait_behind_a_flood_of_requests() {
     let pull = async move { count.load(Ordering::Relaxed) };
     assert!(env.spawn(pull).await < 200);
     futures::future::join_all(requests).await;
+}
+
+#[test]
+fn a_backlog_on_one_serving_thread_delays_no_other_and_is_reported() {
+    let runtime = || tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+    let (load, deadline) = (CpuLoad::new(), Instant::now() + Duration::from_secs(60));
+    let flooded = std::thread::scope(|scope| {
+        let flood = scope.spawn(|| {
+            let (runtime, rounds) = (runtime(), load.add_thread());
+            let _entered = runtime.enter();
+            let admit = |_| Box::pin(load.admit(RequestKind::Read, deadline));
+            let mut requests = Vec::from_iter((0..100).map(admit));
+            requests.retain_mut(|it| it.now_or_never().is_none());
+            assert!(!requests.is_empty());
+            rounds
+        });
+        flood.join().unwrap()
+    });
+    assert_eq!(load.admit(RequestKind::Read, deadline).now_or_never(), Some(Ok(())));
+
+    let now = Instant::now();
+    flooded.queues.lock().start_round(now - Duration::from_millis(50), now);
+    assert!(load.is_busy());
 }
