@@ -6,8 +6,6 @@
 //! - Only the *head*, the first slot that has not been fetched, is always worth a request to a far place.
 //!   A later slot is looked for in the nearest place, unless the probe is timed to hit.
 //! - Once the head is overdue, it is probed only as often as the reader's age needs.
-//! - When the tides come again, the reader has their backlog to read too. So for a moment, even timed probes of
-//!   later slots ask only the nearest place.
 //!
 //! This affects only time. One place's 404 shows nothing, and its tide needs a proof.
 
@@ -23,8 +21,6 @@ use crate::schedule::SLOTS_PER_CALIBRATION;
 
 /// The least time between two probes that ask the third place only for the reader's age.
 const CONFIRM_INTERVAL: Duration = Duration::from_millis(200);
-/// A reader has read the tides that were late, and has timed its probes anew, within this time.
-const RECOVERY_TIME: Duration = Duration::from_secs(1);
 /// So many tides in a row that were neither timed nor waited for are a backlog.
 const MIN_BACKLOG: TideNo = 24;
 /// After a tide that only a slow third place has, so many more are asked for there too.
@@ -60,12 +56,11 @@ pub(super) struct Pace {
     head: TideNo,
     /// When the last tide came, or else when the reading began.
     last_fetched: Instant,
-    /// When a tide last came that was overdue, or the first.
-    resumed: Option<Instant>,
-    has_seen_end: bool,
     /// What the last tide has announced.
     timing: SendTiming,
     has_acknowledgement: bool,
+    /// Whether two places have lacked some tide.
+    has_seen_end: bool,
     /// The tides that have been fetched since a probe was last on time, or found the end.
     in_a_row: Range<TideNo>,
     /// The probes of the tides up to this one wait for the third place.
@@ -82,7 +77,6 @@ impl Pace {
         Self {
             head: 0,
             last_fetched: now,
-            resumed: None,
             has_seen_end: false,
             timing: SendTiming { gap_ms, steady: true, ..SendTiming::default() },
             has_acknowledgement: false,
@@ -110,7 +104,6 @@ impl Pace {
         self.has_acknowledgement |= header.term_of(header.acknowledged) == Some(header.term);
         let Range { start, end } = self.in_a_row;
         self.in_a_row = if end == header.tide { start } else { header.tide }..header.tide + 1;
-        self.resumed = self.resumed.filter(|_| !self.is_overdue(now)).or(Some(now));
         (self.last_fetched, self.timing) = (now, timing);
     }
 
@@ -149,12 +142,11 @@ impl Pace {
     /// Whom to ask about `tide`. The probe `is_timed` if it is the first, and should hit.
     pub fn reach(&mut self, tide: TideNo, is_timed: bool, now: Instant) -> Reach {
         let is_silent = now - self.last_fetched > VERIFY_404_AFTER;
-        let is_recovering = self.resumed.is_some_and(|at| now - at < RECOVERY_TIME);
         match (tide <= self.head, self.is_overdue(now)) {
             _ if tide <= self.asks_all_up_to => Reach::All,
             (true, _) if is_silent => Reach::All,
             (true, true) => Reach::Confirming,
-            (false, is_overdue) if is_overdue || is_recovering => Reach::Nearest,
+            (false, true) => Reach::Nearest,
             _ if is_timed => Reach::Pair,
             (false, _) if !self.take_spare(now) => Reach::Nearest,
             _ if self.take_turn_to_confirm(now) => Reach::Confirming,
@@ -226,18 +218,6 @@ mod tests {
         let header = TideHeader { tide, acknowledged: tide - 1, ..TideHeader::first(Nonce(1)) };
         pace.on_fetched(&header, SendTiming { gap_ms: 50, steady, ..SendTiming::default() }, now);
         pace.set_head(tide + 1);
-    }
-
-    #[test]
-    fn timed_probes_ask_two_places_again_a_second_after_the_tides_have_resumed() {
-        let (mut pace, came) = in_step(true);
-        let mut now = came + Duration::from_secs(2);
-        for tide in 100..130 {
-            fetch(&mut pace, tide, true, now);
-            let reaches = [1, 2].map(|ahead| pace.reach(tide + ahead, true, now));
-            assert_eq!(reaches, [Pair, if tide < 120 { Nearest } else { Pair }], "{tide}");
-            now += Duration::from_millis(50);
-        }
     }
 
     #[test]
