@@ -29,6 +29,11 @@ impl Detour {
         self.failures.load(Relaxed) >= MAX_FAILURES
     }
 
+    /// Whether the place had the last tide in time that it was asked for.
+    pub fn is_complete(&self) -> bool {
+        self.failures.load(Relaxed) == 0
+    }
+
     /// Notes whether the place had a tide in time.
     pub fn record(&self, had_tide: bool) {
         let count = |failures: u32| Some(if had_tide { 0 } else { failures.saturating_add(1) });

@@ -4,7 +4,8 @@
 //! less than that, since the whole fleet does so together, just when a store or a new gatherer needs room.
 //!
 //! - Only the *head*, the first slot that has not been fetched, is always worth a request to a far place.
-//!   A later slot is looked for in the nearest place, unless the probe is timed to hit.
+//!   While the tides are steady, a later slot is looked for in the nearest place, unless the probe is timed
+//!   to hit. Otherwise the reader's window is small in any case.
 //! - Once the head is overdue, it is probed only as often as the reader's age needs.
 //!
 //! This affects only time. One place's 404 shows nothing, and its tide needs a proof.
@@ -148,7 +149,7 @@ impl Pace {
             (true, true) => Reach::Confirming,
             (false, true) => Reach::Nearest,
             _ if is_timed => Reach::Pair,
-            (false, _) if !self.take_spare(now) => Reach::Nearest,
+            (false, _) if self.timing.steady && !self.take_spare(now) => Reach::Nearest,
             _ if self.take_turn_to_confirm(now) => Reach::Confirming,
             _ => Reach::Pair,
         }
@@ -226,6 +227,8 @@ mod tests {
         let reaches = Vec::from_iter((100..106).map(|tide| pace.reach(tide, false, now)));
         assert_eq!(reaches, [Confirming, Pair, Pair, Pair, Nearest, Nearest]);
         assert_eq!([pace.reach(100, false, now), pace.reach(106, true, now)], [Pair, Pair]);
+        let (mut unsteady, now) = in_step(false);
+        assert!((100..106).all(|tide| unsteady.reach(tide, false, now) != Nearest));
     }
 
     #[test]

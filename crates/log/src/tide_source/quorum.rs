@@ -125,6 +125,12 @@ impl QuorumTides {
         self.detours[place.index()].is_avoided()
     }
 
+    /// Whether a 404 of `place` alone may time the probes. One that lacks old tides would make them seem new, and
+    /// they would be read at the pace at which they were written.
+    fn may_time_by(&self, place: &Place, tide: TideNo) -> bool {
+        self.detours[place.index()].is_complete() && !self.is_proven(tide)
+    }
+
     /// Whether the manifest shows that `tide` of this term counts.
     fn is_settled(&self, tide: TideNo) -> bool {
         let known = self.quorum.own().bucket().known_manifest();
@@ -278,7 +284,8 @@ impl QuorumTides {
         }
         let pair @ [near, _] = self.pair();
         let reach = self.pace.lock().reach(tide, timed.is_some(), Instant::now());
-        if reach == Reach::Nearest && !matches!(glanced, Some(Glance::Failed)) {
+        let may_glance = self.may_time_by(near, tide) && !matches!(glanced, Some(Glance::Failed));
+        if reach == Reach::Nearest && may_glance {
             // The probes are timed by the witness, which gets a tide earlier.
             let lag = self.expected.lock().lag(pair);
             wait_until(Instant::now() + lag).await;
@@ -348,8 +355,7 @@ impl QuorumTides {
         }
     }
 
-    /// The size of `tide`, unless two places lack it. One that has missed or forgotten old tides would make
-    /// them seem new, and they would be read at the pace at which they were written.
+    /// The size of `tide`, unless two places lack it.
     ///
     /// One object is no hit. The fetches are timed by these probes, and would come too soon for a proof.
     async fn size_in_majority(&self, tide: TideNo) -> Result<Option<u64>> {
@@ -463,14 +469,13 @@ impl SlotSource<Tide> for QuorumTides {
     /// Most of these ask only the place that sets the pace.
     fn calibrate(self: Arc<Self>, key: ObjectKey) -> BoxFuture<'static, Result<Option<u64>>> {
         let probe = async move {
-            if self.is_slow.load(Relaxed)
-                || self.pace.lock().calibrates_everywhere(number_of(key), Instant::now())
-            {
+            let (pair @ [near, witness], tide) = (self.pair(), number_of(key));
+            let first = if self.expected.lock().lag(pair).is_zero() { near } else { witness };
+            let is_usable = self.may_time_by(first, tide) && !self.is_slow.load(Relaxed);
+            if !is_usable || self.pace.lock().calibrates_everywhere(tide, Instant::now()) {
                 return self.size_of(key).await;
             }
-            let pair @ [near, witness] = self.pair();
-            let first = if self.expected.lock().lag(pair).is_zero() { near } else { witness };
-            let answer = Request::Head.send(first.clone(), self.id(number_of(key))).await?;
+            let answer = Request::Head.send(first.clone(), self.id(tide)).await?;
             Ok(answer.size.filter(|_| !answer.both().contains(&Held::Nothing)))
         };
         probe.boxed()

@@ -86,6 +86,7 @@ mod throttled_recovery;
 mod throttling;
 mod timers;
 mod twins;
+mod waiting_readers;
 mod waiting_writes;
 mod wrong_times;
 
