@@ -195,3 +195,36 @@ Nine replicas of a quorum on `cloud` took 10,000 requests a second each, three f
 
 **The changes gain 1%, and the target of 40 µs a request is missed by half.** Three threads take 45% off the busiest, for 64% more in all.
 Each run had 1,400 to 2,700 failed reads of 1.2 million, and a visible p99 of 672 to 840 ms. Which replicas caused those was not recorded.
+
+## Cold code
+
+A further pass aimed at 0.07 core for a replica of the fleet of 300, which takes 0.125. **It changed nothing, and the target is missed.**
+
+Twelve replicas of a quorum on `cloud` each had 100 writes and 200 reads a second, of which 22% were cold. Three more wrote 30,000 rows a second, in 20 tides. All shared six cores, and the build had no link-time optimisation.
+A replica took 150 to 165 ms a second, and woke about 590 times. This profile has 21,800 samples.
+
+| | % |
+|---|--:|
+| The kernel: sending on loopback, switching tasks, new pages | 18 |
+| Cold reads, with part of their requests | 17 |
+| Requests to the store whose caller the stack did not show | 16 |
+| Requests for tides, and the task that follows them | 15 |
+| Serving HTTP | 8 |
+| **Decoding and applying tides** | **7** |
+| Writes; saving them | 5; 4 |
+| Cached reads | 4 |
+| All else | 5 |
+
+Outside the kernel, the allocator's fast path has 3%, `memmove` 2.6% and zstd 2.1%. No function of Tidemark has 1%.
+
+**The limit** is the same work with warm caches. The reads and writes take 8 ms a second at the 20 and 37 µs of a saturated replica. If a request to the store took as much as a write, the 230 of them would take 8 more. Tides take 11 as measured, and the blocks of cold reads about 5.
+That is about 32 ms a second, a fifth of what was measured. The machine has no counters for cache misses, but one accident shows them.
+
+Three replicas of a new build took 12 to 25% more than three of the old one in the same fleet, while nine replicas, the stores and the compactor ran the old build's file. Once each three had a file of their own, the difference was 5 to 7%.
+So processes that run one file share its code in the processor's caches, and that alone seems to be worth a tenth. So a comparison of builds must give each a file of its own, and the same number of processes.
+
+What stands in the way:
+
+- **Less decoding cannot reach the target.** All of it is 7%.
+- **Requests to the store are about 45%,** with their part of the kernel and of cold reads. That is about 300 µs each, in a dozen layers of which none has over 2%. A reader of this small fleet sent eight for each tide, and each one fewer would save about 4%.
+- **The rest needs denser code,** and not less work. [A profile-guided build](sharing-cores.md#the-profile-guided-build) saved 13%, and is the largest known item.

@@ -91,3 +91,13 @@ Every place where state is read under a lock, and used after that lock is releas
 | Fetch limiter: register, check, wait | A turn ends, or a waiter gives up. | Safe. Tested. |
 | SST handle: load an index while it is being dropped | Memory is over budget until the next snapshot. | Harmless. |
 | Disk cache: look up a page, read it | The page is evicted or not yet written. | A miss. Page numbers are not used twice. |
+
+## The logs and the places
+
+Since a replica's requests [run on several threads by default](serving-threads.md), `log`, `places` and `gatherer` get Shuttle's locks too. The tests' workspace compiled them anyway, so the build is no larger.
+
+- **Every run hung at first.** These crates take locks while they borrow from a `watch` channel, whose own lock is the system's. The tests now have a channel that waits in Shuttle.
+- **Then up to a quarter of the runs never ended.** That channel let the scheduler stop a thread at every borrow, and with half of the threads slow, no replica became ready. A borrow is now one step unless another thread waits for it.
+- **A quorum took minutes,** since each of Shuttle's steps visits every task that there has been. Its scenario stops threads for 4 s of virtual time, and takes 17 s for 12 seeds.
+
+No race was found, and none was put into these crates to see whether it would be. The locks of `bucket` and `index` still count as single steps.

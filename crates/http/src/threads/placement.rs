@@ -6,8 +6,8 @@
 /// The thread that accepts connections, and runs all the process's other tasks.
 pub const MAIN: usize = 0;
 /// Connections leave the main thread once it has had this load for [`BUSY_SAMPLES`] samples in a row.
-const BUSY_LOAD: f32 = 0.35;
-const BUSY_SAMPLES: u8 = 3;
+const BUSY_LOAD: f32 = 0.4;
+const BUSY_SAMPLES: u8 = 5;
 /// They return once all threads together have had less than this on average.
 const CALM_LOAD: f32 = 0.25;
 /// A serving thread with a higher load passes connections on. Its queue grows steeply from here.
@@ -184,7 +184,7 @@ mod tests {
     fn a_light_load_with_short_bursts_stays_on_the_main_thread() {
         let mut model = Model::new(4, 20);
         for _ in 0..100 {
-            assert_eq!(model.run(20, 0.2) + model.run(2, 3.0), 0);
+            assert_eq!(model.run(20, 0.2) + model.run(4, 3.0), 0);
         }
     }
 
@@ -192,7 +192,7 @@ mod tests {
     fn a_load_takes_the_threads_that_it_needs_within_a_second_and_gives_them_back() {
         for connections in [24, 1000] {
             let mut model = Model::new(4, connections);
-            for (samples, cores, threads) in [(3, 0.45, 1), (7, 1.5, 2), (7, 3.6, 4), (400, 0.3, 1)]
+            for (samples, cores, threads) in [(5, 0.45, 1), (7, 1.5, 2), (7, 3.6, 4), (400, 0.3, 1)]
             {
                 model.run(samples, cores);
                 let expected = Vec::from_iter((0..5).map(|it| (1..=threads).contains(&it)));
@@ -226,7 +226,7 @@ mod tests {
     #[test]
     fn slow_cores_get_more_threads_and_a_full_machine_gets_none() {
         let mut slow = Model { core: 0.3, ..Model::new(4, 20) };
-        slow.run(10, 0.5);
+        slow.run(12, 0.5);
         assert!(slow.counts().iter().all(|&count| count <= 12), "{:?}", slow.counts());
         assert_eq!(slow.run(200, 0.5), 0);
         assert_eq!(Model { core: 0.3, core_wait: 0.7, ..Model::new(4, 20) }.run(100, 0.5), 0);

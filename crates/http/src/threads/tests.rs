@@ -67,7 +67,7 @@ impl ThreadHost for Arc<Server> {
     fn prepare_thread(&self) {}
 
     fn cpu_time(&self) -> Duration {
-        if self.is_busy.load(Relaxed) { self.began.elapsed().mul_f32(0.4) } else { Duration::ZERO }
+        if self.is_busy.load(Relaxed) { self.began.elapsed().mul_f32(0.5) } else { Duration::ZERO }
     }
 
     fn core_wait(&self) -> Duration {
@@ -145,7 +145,7 @@ async fn connections_move_away_and_back_with_their_requests_in_progress() {
     let test = async {
         let (mut held, mut clients) =
             (Client::of_both_protocols(&url).await, Client::of_both_protocols(&url).await);
-        sleep(5 * CHECK_INTERVAL).await;
+        sleep(8 * CHECK_INTERVAL).await;
         for client in held.iter_mut().chain(&mut clients) {
             assert!(!client.send("/").await.await);
         }

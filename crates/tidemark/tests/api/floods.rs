@@ -371,7 +371,7 @@ async fn at_a_shutdown_every_http_2_answer_comes_before_the_goaway() {
     };
     socket.write_all(&[PREFACE, &write(1), &write(3)].concat()).await.unwrap();
     let mut received = ping(socket).await;
-    // The replica has one thread, so an answer to a later request shows that it has the writes.
+    // So light a load has one thread, so an answer to a later request shows that it has the writes.
     client.get("/healthz").await;
     assert!(cluster.terminate(FIRST).await.unwrap().success());
     socket.read_to_end(&mut received).await.unwrap();

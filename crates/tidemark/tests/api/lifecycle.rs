@@ -77,7 +77,7 @@ async fn a_write_in_flight_is_saved_and_answered_before_a_shutdown() {
     client.write(&[set("first", 1)]).await.ok();
     let mut connection = client.begin_post("/v1/write", json!({"ops": [set("in hand", 1)]})).await;
     connection.send("}").await;
-    // The replica has one thread, so an answer to a later request shows that it has the write.
+    // So light a load has one thread, so an answer to a later request shows that it has the write.
     client.get("/healthz").await;
 
     assert!(cluster.terminate(FIRST).await.unwrap().success());

@@ -29,6 +29,8 @@ mod reload;
 mod rows;
 mod security;
 mod sessions;
+#[cfg(target_os = "linux")]
+mod threads;
 mod visibility;
 mod watch;
 
