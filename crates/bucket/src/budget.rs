@@ -50,10 +50,10 @@ pub fn writes_per_burst_get(per_second: f64) -> usize {
     WRITES_PER_BURST_GET.max(per_second / MAX_BURST_GETS_PER_SECOND).round() as usize
 }
 
-/// The most GETs in the burst for the segment after one with so many `writes`, or zero for no burst.
+/// The most GETs in the burst for the segment after one with so many `writes`, or 1 for one GET at a time.
 pub fn burst_gets(writes: usize, writes_per_get: usize) -> usize {
     let gets = (writes / writes_per_get).min(*BURST_GETS.end());
-    if BURST_GETS.contains(&gets) { gets } else { 0 }
+    if BURST_GETS.contains(&gets) { gets } else { 1 }
 }
 
 /// The gap in which `writes` arrive at the rate `per_second`, up to `longest`.
@@ -106,6 +106,6 @@ mod tests {
             |is_far| [0.0, 900.0, 1100.0, 2500.0, 1e6].map(|it| extra_segment_puts(it, is_far));
         assert_eq!([puts(false), puts(true)], [[0, 0, 0, 1, 2], [0, 0, 1, 2, 2]]);
         let gets = |rate| [0, 8, 10, 30, 1000].map(|it| burst_gets(it, writes_per_burst_get(rate)));
-        assert_eq!([gets(100.0), gets(30_000.0)], [[0, 0, 3, 10, 12], [0, 0, 0, 3, 12]]);
+        assert_eq!([gets(100.0), gets(30_000.0)], [[1, 1, 3, 10, 12], [1, 1, 1, 3, 12]]);
     }
 }

@@ -167,6 +167,18 @@ fn a_burst_finds_an_uneven_log_sooner() {
 }
 
 #[test]
+fn early_probes_find_a_log_sooner_and_download_no_entry_twice() {
+    // A PUT takes effect at any time in 60 ms, and its owner announces little of that.
+    let put_latency = PutLatency { draw: |rng| 40 + rng.random_range(0..60), jitter_ms: 10 };
+    let run = |max_burst| Run { put_latency, max_burst, ..Run::steady(5, 4000, 200) }.read();
+    let (late, early) = (run(0), run(1));
+    let waits = [&late, &early].map(|it| it.wait(0.5));
+    assert!(waits[1] + 8 <= waits[0], "{waits:?} ms");
+    assert!(early.requests <= late.requests + 4000 / 2, "{} requests", early.requests);
+    assert!(early.downloads <= late.downloads, "{} downloads", early.downloads);
+}
+
+#[test]
 fn a_slot_that_stays_free_gets_one_burst_and_then_one_get_in_each_gap() {
     let gets = |max_burst| {
         let mut schedule = Schedule { max_burst, ..Schedule::new(0, 32) };
@@ -187,7 +199,9 @@ fn a_slot_that_stays_free_gets_one_burst_and_then_one_get_in_each_gap() {
         }
         sent
     };
-    assert!((190..=gets(0) + 20).contains(&gets(10)), "{} and {}", gets(0), gets(10));
+    for early in [1, 10].map(gets) {
+        assert!((190..=gets(0) + 20).contains(&early), "{} and {early}", gets(0));
+    }
 }
 
 #[test]
