@@ -20,6 +20,8 @@ use crate::sst::{KeyRange, SstOptions, SstWriter};
 const MIN_RANGE_SIZE: usize = 256 << 10;
 /// Together with the receipts, this many ranges occupy all but one of a compactor's urgent threads.
 const MAX_RANGES: usize = 4;
+/// The receipts of fewer writes take less time to encode than another thread needs to wake.
+const MIN_PARALLEL_WRITES: usize = 256;
 /// The ranges are chosen from this many writes, and from this many operations of each.
 const SAMPLE_SIZE: usize = 128;
 
@@ -59,8 +61,8 @@ impl<W: Deref<Target = Write>> TideEncoder<W> {
         self.finish(announcements, self.partitions.iter().map(|partition| self.write(partition)))
     }
 
-    /// The same object as [`Self::encode`] gives. If there are several ranges, they are encoded on
-    /// urgent threads.
+    /// The same object as [`Self::encode`] gives. If there are several ranges or many writes, the
+    /// partitions are encoded on urgent threads.
     pub async fn encode_in_parallel(
         self: &Arc<Self>,
         env: &Env,
@@ -69,7 +71,9 @@ impl<W: Deref<Target = Write>> TideEncoder<W> {
     where
         W: Send + Sync + 'static,
     {
-        if let [Partition::Rows(..), Partition::Receipts] = self.partitions[..] {
+        if let [Partition::Rows(..), Partition::Receipts] = self.partitions[..]
+            && self.writes.len() < MIN_PARALLEL_WRITES
+        {
             return self.encode(announcements);
         }
         let start = |number: usize| {
