@@ -75,6 +75,7 @@ impl Bucket {
             register: None,
             identity: self.identity.clone().filter(|_| self.database.id.get() == Some(&id)),
             database: Arc::new(Database { id: id.into(), ..Database::default() }),
+            is_author: self.is_author,
         }
     }
 

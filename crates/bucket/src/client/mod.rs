@@ -137,6 +137,8 @@ pub struct Bucket {
     register: Option<Arc<dyn Register>>,
     /// See [`Bucket::expecting`].
     identity: Option<Arc<dyn Identity>>,
+    /// See [`Bucket::as_author`].
+    is_author: bool,
 }
 
 struct Shared {
@@ -227,7 +229,14 @@ impl Bucket {
 
     fn from_shared(shared: Shared) -> Self {
         let (database, patience) = (Arc::default(), Patience::Usual);
-        Self { shared: Arc::new(shared), database, patience, register: None, identity: None }
+        Self {
+            shared: Arc::new(shared),
+            database,
+            patience,
+            register: None,
+            identity: None,
+            is_author: false,
+        }
     }
 
     /// Makes this client retry a throttled request for minutes. A server fails quickly to shed
