@@ -35,8 +35,8 @@ const FAR: Timing = Timing {
 /// They differ by the time to the gatherer, so that each region's writes show equally soon. A save
 /// also waits for the next push, so a log with many writes shortens its gap sooner than in one bucket.
 const LARGE_QUORUM_LOGS: usize = 300;
-const QUORUM_BESIDE: Timing = Timing { gap: Duration::from_millis(185), ..FAR };
-const QUORUM_NEAR: Timing = Timing { gap: Duration::from_millis(145), ..FAR };
+const QUORUM_BESIDE: Timing = Timing { gap: Duration::from_millis(190), ..FAR };
+const QUORUM_NEAR: Timing = Timing { gap: Duration::from_millis(150), ..FAR };
 const QUORUM_FAR: Timing =
     Timing { gap: Duration::from_millis(90), writes_per_segment: 20.0, ..FAR };
 /// The gap that a segment announces when the next one is sent straight after it. The gatherer asks
@@ -277,7 +277,7 @@ mod tests {
     #[test]
     fn only_a_large_fleet_on_a_quorum_has_longer_gaps() {
         for (live_logs, gaps_ms) in
-            [(150, [115, 115, 80]), (300, [185, 145, 90]), (900, [185, 145, 90])]
+            [(150, [115, 115, 80]), (300, [190, 150, 90]), (900, [185, 145, 90])]
         {
             let gap_ms = |(is_far, is_beside)| {
                 let conditions = Conditions {
