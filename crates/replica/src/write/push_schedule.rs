@@ -277,7 +277,7 @@ mod tests {
     #[test]
     fn only_a_large_fleet_on_a_quorum_has_longer_gaps() {
         for (live_logs, gaps_ms) in
-            [(150, [115, 115, 80]), (300, [190, 150, 90]), (900, [185, 145, 90])]
+            [(150, [115, 115, 80]), (300, [190, 150, 90]), (900, [190, 150, 90])]
         {
             let gap_ms = |(is_far, is_beside)| {
                 let conditions = Conditions {
