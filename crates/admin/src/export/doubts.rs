@@ -87,6 +87,7 @@ impl Ends<'_> {
 /// Stores the entry `key` where it is missing. It then counts. Fails if a seal or damage is in the
 /// way, or the store takes no writes.
 pub(super) async fn make_count(store: &Store, key: ObjectKey) -> Result<()> {
+    let store = &store.checking_at_once();
     let stored = async {
         match (store.quorum(), key) {
             (Some(_), _) => store_in_each_list(store, key).await,

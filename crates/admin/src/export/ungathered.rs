@@ -293,8 +293,8 @@ impl Listing {
             Found::Free if seq == end.seq => Some(Witness::Acknowledged(seq)),
             Found::Free | Found::Corrupt(_) => None,
         };
-        // A segment without its carrier was not saved. One lost object and a silent place can hide it.
-        let may_be_hidden = !self.store.unreached().is_empty()
+        // A segment without its carrier was not saved. One lost object and an outage can hide it.
+        let may_be_hidden = self.store.has_met_outage()
             && !matches!(slots.get(&end.next()), Some(Found::Segment(_)));
         let stored = last_stored(self.logs[&log].range(end.seq..).filter_map(witness));
         stored > end.seq || stored == end.seq && !may_be_hidden
@@ -333,9 +333,9 @@ async fn read(store: Store, position: Position) -> Result<(Position, Found)> {
     Ok((position, found))
 }
 
-/// Whether a place is silent, and the damaged `slot` is known to have had no writes (rule Q4c).
+/// Whether a place is down, and the damaged `slot` is known to have had no writes (rule Q4c).
 async fn is_hidden_carrier(store: &Store, slot: Position) -> bool {
     let before = ObjectKey::Segment(Position { seq: slot.seq.saturating_sub(1), ..slot });
-    !store.unreached().is_empty()
+    store.has_met_outage()
         && matches!(store.read_slot::<Segment>(before).await, Ok(Some(Slot::Filled(it))) if it.is_next_empty)
 }

@@ -171,6 +171,10 @@ struct Saved {
 
 impl Saved {
     async fn read(store: Store) -> Result<Self> {
+        store.checking_later(Self::read_once).await
+    }
+
+    async fn read_once(store: Store) -> Result<Self> {
         let mut saved = Self::default();
         // If a gatherer runs, the snapshot ends exactly with a tide, from which `changes` can go on.
         let (head, rest) = match wait_for_saved(&store, &mut saved, GATHERING_TIMEOUT).await? {

@@ -4,7 +4,7 @@ use futures::future::try_join_all;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use tidemark_bucket::format::{File, Manifest};
 use tidemark_bucket::{FileBytes, ObjectKey, Result};
-use tidemark_places::{Kind, Place};
+use tidemark_places::{Kind, Place, Quorum};
 
 use super::Store;
 
@@ -18,13 +18,22 @@ pub(crate) struct FileCopy {
     pub found: Option<FileBytes>,
 }
 
+/// The places of a quorum whose copies of a file have yet to be read.
+struct Unread<'a> {
+    places: std::vec::IntoIter<&'a Place>,
+    /// The one that is late, or has failed.
+    skipped: Option<&'a Place>,
+    has_intact: bool,
+}
+
 impl Store {
     /// The keys that a place should have for `file`.
     fn keys_of(&self, file: &File) -> Vec<ObjectKey> {
         if self.quorum().is_some() { vec![file.key()] } else { file.name.keys().into() }
     }
 
-    /// Reads the copies of `file` one by one, nearest first. One place may be left out.
+    /// Reads the copies of `file` one by one, nearest first. One place may be left out, if another
+    /// has an intact copy or if it is down.
     pub(crate) fn copies_of<'a>(
         &'a self,
         file: &'a File,
@@ -39,27 +48,46 @@ impl Store {
         let mut places = quorum.nearest(Kind::FileRead);
         places.sort_by_cached_key(|it| (self.is_left_out(it), it.bucket().was_read_throttled()));
         // A place that has not answered would cost a timeout for each file.
-        let has_skipped = places.pop_if(|it| self.is_left_out(it)).is_some();
-        let places = Vec::from_iter(places.into_iter().cloned()).into_iter();
-        let next = move |(mut places, mut has_skipped): (std::vec::IntoIter<Place>, bool)| async move {
-            while let Some(place) = places.next() {
-                let read = || place.bucket().get_file(file, file.key());
-                let found = if has_skipped { self.retry(read).await } else { read().await };
-                match found {
-                    Ok(found) => {
-                        let copy = FileCopy { place: Some(place), key: file.key(), found };
-                        return Ok(Some((copy, (places, has_skipped))));
-                    }
-                    Err(error) if has_skipped || error.is_fatal() => return Err(error),
-                    Err(_) => {
-                        has_skipped = true;
-                        self.leave_out(&place);
-                    }
+        let skipped = places.pop_if(|it| self.is_left_out(it));
+        let unread = Unread { places: places.into_iter(), skipped, has_intact: false };
+        let next = move |mut unread| async move {
+            Ok(self.next_copy(quorum, file, &mut unread).await?.map(|copy| (copy, unread)))
+        };
+        stream::try_unfold(unread, next).boxed()
+    }
+
+    async fn next_copy(
+        &self,
+        quorum: &Quorum,
+        file: &File,
+        unread: &mut Unread<'_>,
+    ) -> Result<Option<FileCopy>> {
+        let key = file.key();
+        let copy = |place: &Place, found| FileCopy { place: Some(place.clone()), key, found };
+        for place in unread.places.by_ref() {
+            let read = || place.bucket().get_file(file, key);
+            let has_skipped = unread.skipped.is_some();
+            match if has_skipped { self.retry(read).await } else { read().await } {
+                Ok(found) => {
+                    unread.has_intact |= found.as_ref().is_some_and(|it| it.checked.is_ok());
+                    return Ok(Some(copy(place, found)));
+                }
+                Err(error) if has_skipped || error.is_fatal() => return Err(error),
+                Err(_) => {
+                    unread.skipped = Some(place);
+                    self.leave_out(place);
                 }
             }
-            Ok(None)
+        }
+        let Some(last) = unread.skipped.take().filter(|_| !unread.has_intact) else {
+            return Ok(None);
         };
-        stream::try_unfold((places, has_skipped), next).boxed()
+        let head = |place: Place| async move { place.bucket().head(key).await };
+        let answers = self.retry(|| self.ask(quorum, Kind::FileRead, head)).await?;
+        if answers.iter().all(|(place, _)| place.index() != last.index()) {
+            return Ok(None);
+        }
+        Ok(Some(copy(last, self.retry(|| last.bucket().get_file(file, key)).await?)))
     }
 
     /// Whether some copy of each file of `manifest` exists.

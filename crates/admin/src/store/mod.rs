@@ -1,15 +1,17 @@
 //! A database's objects as a command sees them: those of its home, or those of a quorum's places
 //! together. So `export`, `verify` and `repair` are written once for both.
 //!
-//! In a quorum each request goes to every place, and one of them may be silent (rule Q2 in
+//! In a quorum each request goes to every place, and one of them may be down (rule Q2 in
 //! `docs/protocol.md`).
 //!
+//! - `ask` sends a request to the places, and says when one may be left out.
 //! - `merge` says which place's answer stands for all. No I/O.
 //! - `logs` reads segments and tides, and says what ends a log.
 //! - `files` finds the copies of a snapshot file.
 //! - `moving` reads in both lists of places during a move, and begins again after one.
 //! - `retries` repeats a read that has failed.
 
+mod ask;
 mod files;
 mod logs;
 mod merge;
@@ -18,19 +20,18 @@ mod retries;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
-use tidemark_bucket::format::Manifest;
+use tidemark_bucket::format::{Manifest, may_be_seal};
 use tidemark_bucket::{
-    Bucket, Env, Error, Listed, ObjectKey, Prefix, Result, Revision, Task, Versioned,
-    read_confirmed,
+    Bucket, Env, Error, Listed, ObjectKey, Prefix, Result, Revision, Versioned, read_confirmed,
 };
-use tidemark_places::{Answers, Kind, Place, Places, Quorum, Subset};
+use tidemark_places::{Kind, Place, Places, Quorum};
 use tokio::time::Instant;
 
+use self::ask::{Check, Patience, Unheard};
 pub(crate) use self::files::FileCopy;
 pub(crate) use self::logs::Chain;
 pub(crate) use self::merge::{Holding, Object};
@@ -38,19 +39,16 @@ use self::moving::OtherList;
 pub(crate) use self::moving::{is_due_to_move, is_moving, refuse_during_move};
 use self::retries::Retries;
 
-/// No region is this far away, so the only place that never answers sooner counts as silent.
-const MAX_ROUND_TRIP: Duration = Duration::from_secs(2);
-
 /// The objects of one database. Clones share what they have noticed.
 #[derive(Clone)]
 pub struct Store {
     places: Places,
     /// See [`Self::across_move`].
     other: Option<OtherList>,
-    /// The places that have left some request unanswered.
-    unreached: Arc<Mutex<BTreeSet<String>>>,
-    /// The index of the last of those.
+    unheard: Arc<Mutex<Unheard>>,
+    /// The index of the last place that has left a request unanswered.
     left_out: Arc<Mutex<Option<usize>>>,
+    patience: Patience,
     /// The objects that were read, and that a place had damaged or only one place had.
     weak: Arc<Mutex<BTreeSet<ObjectKey>>>,
     /// See [`Self::checking_later`].
@@ -58,9 +56,6 @@ pub struct Store {
     /// See [`Self::retrying`].
     retries: Option<Arc<Retries>>,
 }
-
-/// Whether the places that have shown an absence were sound.
-type Check = Task<Result<()>>;
 
 /// An object, with what it takes to [replace](Store::replace) it.
 pub(crate) struct Held {
@@ -71,8 +66,16 @@ pub(crate) struct Held {
 
 impl From<&Places> for Store {
     fn from(places: &Places) -> Self {
-        let (other, unreached, left_out, weak, later_checks, retries) = Default::default();
-        Self { places: places.clone(), other, unreached, left_out, weak, later_checks, retries }
+        Self {
+            places: places.clone(),
+            other: None,
+            unheard: Arc::default(),
+            left_out: Arc::default(),
+            patience: Patience::UntilDown,
+            weak: Arc::default(),
+            later_checks: None,
+            retries: None,
+        }
     }
 }
 
@@ -132,128 +135,9 @@ impl Store {
         retries.wait_to_repeat(self.env(), error, first_failure).await
     }
 
-    /// The names of the places that have left some request unanswered.
-    pub fn unreached(&self) -> BTreeSet<String> {
-        self.unreached.lock().clone()
-    }
-
-    /// The names of those among them that are unsound, in any list that this store reads.
-    pub fn gone_back(&self) -> BTreeSet<String> {
-        let (lists, unreached) = (self.each_list(), self.unreached());
-        let places = lists.iter().filter_map(Self::quorum).flat_map(Quorum::places);
-        let unsound = places.filter(|it| it.is_unsound() && unreached.contains(it.name()));
-        unsound.map(|it| it.name().into()).collect()
-    }
-
-    /// Finds out which places of a quorum are unsound or silent, so that every step does without them.
-    pub(crate) async fn check_places(&self) -> Result<()> {
-        let Some(quorum) = self.quorum() else { return Ok(()) };
-        // An earlier format has no marks, so each of its places would seem to have been emptied.
-        if let Some((manifest, _)) = self.home().known_manifest() {
-            manifest.features.require_present_format()?;
-        }
-        self.retry(|| quorum.unfit_places()).await?;
-        let silent = quorum.places().iter().filter(|it| it.is_silent(Kind::Read));
-        if let [silent] = Vec::from_iter(silent)[..] {
-            self.leave_out(silent);
-        }
-        Ok(())
-    }
-
-    /// The same store, which does not wait for the check after an absence. So nothing that it has
-    /// shown may be acted on before [`Self::have_checks_passed`].
-    pub(crate) fn checking_later(&self) -> Self {
-        Self { later_checks: Some(Arc::default()), ..self.clone() }
-    }
-
-    /// Waits for the checks that [`Self::checking_later`] has put off.
-    pub(crate) async fn have_checks_passed(&self) -> bool {
-        let checks = self.later_checks.iter().flat_map(|it| std::mem::take(&mut *it.lock()));
-        futures::future::try_join_all(Vec::from_iter(checks)).await.is_ok()
-    }
-
-    async fn confirm_sound(&self, quorum: &Quorum, heard: Subset) -> Result<()> {
-        let Some(later) = &self.later_checks else { return quorum.confirm_sound(heard).await };
-        let quorum = quorum.clone();
-        later.lock().push(self.env().spawn(async move { quorum.confirm_sound(heard).await }));
-        Ok(())
-    }
-
-    /// Asks a `place` again that has been refilled.
-    pub(crate) fn take_back(&self, place: &Place) {
-        self.unreached.lock().remove(place.name());
-        self.left_out.lock().take_if(|index| *index == place.index());
-    }
-
-    /// Makes a silent `place` only a hedge until another is silent, or every step would wait for it.
-    fn leave_out(&self, place: &Place) {
-        self.unreached.lock().insert(place.name().into());
-        *self.left_out.lock() = Some(place.index());
-    }
-
-    pub(crate) fn is_left_out(&self, place: &Place) -> bool {
-        *self.left_out.lock() == Some(place.index())
-    }
-
     /// The objects that have been read, and that a place had damaged or only one place had.
     pub(crate) fn weak_objects(&self) -> BTreeSet<ObjectKey> {
         self.weak.lock().clone()
-    }
-
-    /// Sends `request` to each place of `quorum`, and returns the answers of all but a silent one.
-    pub(crate) async fn ask<T, F>(
-        &self,
-        quorum: &Quorum,
-        kind: Kind,
-        request: impl Fn(Place) -> F,
-    ) -> Result<Vec<(Place, T)>>
-    where
-        T: Send + 'static,
-        F: Future<Output = Result<T>> + Send + 'static,
-    {
-        self.ask_for(quorum, kind, request, |_| false).await
-    }
-
-    /// As [`Self::ask`]. If any answer `is_found`, nothing is absent, and the answers need no check.
-    async fn ask_for<T, F>(
-        &self,
-        quorum: &Quorum,
-        kind: Kind,
-        request: impl Fn(Place) -> F,
-        is_found: impl Fn(&T) -> bool,
-    ) -> Result<Vec<(Place, T)>>
-    where
-        T: Send + 'static,
-        F: Future<Output = Result<T>> + Send + 'static,
-    {
-        let patiently = |place: Place| {
-            // A command sends hundreds of requests at once, and no client waits for it.
-            if !place.bucket().was_read_throttled() {
-                place.note_progress();
-            }
-            request(place)
-        };
-        let places = quorum.places();
-        let slow = places.iter().filter(|it| it.bucket().min_rtt() > MAX_ROUND_TRIP);
-        if let [slow] = Vec::from_iter(slow)[..] {
-            self.leave_out(slow);
-        }
-        let asked =
-            Vec::from_iter(places.iter().filter(|it| !self.is_left_out(it)).map(Place::index));
-        let suffice = |answers: &Answers<T>| asked.iter().all(|&it| answers.get(it).is_some());
-        let answers = quorum.ask_first(kind, asked.iter().copied().collect(), patiently, suffice);
-        let mut answers = answers.await?;
-        if let Some(index) = answers.unheard()
-            && answers.count(is_found) == 0
-            && let Err(why) = self.confirm_sound(quorum, answers.heard()).await
-        {
-            answers.replace(index, request(places[index].clone()).await.or(Err(why))?);
-        }
-        places
-            .iter()
-            .filter(|it| answers.get(it.index()).is_none())
-            .for_each(|it| self.leave_out(it));
-        Ok(answers.into_pairs().map(|(index, answer)| (places[index].clone(), answer)).collect())
     }
 
     /// What each place of `quorum` that answers has under `key`.
@@ -298,7 +182,11 @@ impl Store {
         };
         let head = |place: Place| async move { place.bucket().head(key).await };
         let kind = Kind::read_of(key);
-        let is_found = |size: &Option<u64>| kind == Kind::FileRead && size.is_some();
+        let is_found = |size: &Option<u64>| {
+            size.is_some_and(|it| {
+                kind == Kind::FileRead || kind == Kind::TideRead && !may_be_seal(it)
+            })
+        };
         let sizes = self.ask_each_list(quorum, kind, head, is_found).await?;
         Ok(sizes.into_iter().filter_map(|(_, size)| size).collect())
     }

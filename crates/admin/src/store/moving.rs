@@ -127,8 +127,8 @@ impl Store {
         else {
             return Ok(self.clone());
         };
-        let (unreached, retries) = (self.unreached.clone(), self.retries.clone());
-        let old = Self { unreached, retries, ..Self::from(&old) };
+        let (unheard, retries) = (self.unheard.clone(), self.retries.clone());
+        let old = Self { unheard, retries, ..Self::from(&old) };
         Ok(match old.quorum() {
             Some(_) => {
                 let list = &manifest.places;

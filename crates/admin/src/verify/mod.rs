@@ -118,13 +118,12 @@ pub async fn verify(store: impl Into<Store>, progress: Arc<dyn Progress>) -> Res
 
 async fn verify_once(store: &Store, progress: Arc<dyn Progress>) -> Result<Report> {
     store.check_places().await?;
-    // Beside a silent place, a wait for a check after each absence would add up to seconds.
-    let hasty = store.checking_later();
-    let report = Box::pin(check_all(&hasty, progress.clone())).await;
-    match hasty.have_checks_passed().await {
-        true => report,
-        false => Box::pin(check_all(store, progress)).await,
-    }
+    let progress = &progress;
+    let check = |store| async move { check_all(&store, progress.clone()).await };
+    // The report names a late place as unchecked. But what the others lack is lost only if that does too.
+    let report = store.impatient().checking_later(check).await;
+    let is_clean = report.as_ref().is_ok_and(|it| it.problems.is_empty());
+    if is_clean || !store.may_have_missed() { report } else { store.checking_later(check).await }
 }
 
 async fn check_all(store: &Store, progress: Arc<dyn Progress>) -> Result<Report> {

@@ -7,6 +7,8 @@ use futures::StreamExt;
 use futures::future::join_all;
 use object_store::ObjectStore;
 use object_store::memory::InMemory;
+use tidemark_admin::export::Options;
+use tidemark_admin::history::{At, snapshots};
 use tidemark_admin::repair::{Consent, Remedy, repair};
 use tidemark_bucket::format::{Manifest, PlaceInfo, Seal, Segment, TideId};
 use tidemark_bucket::{Bucket, Env, Nonce, ObjectKey, Prefix};
@@ -14,7 +16,7 @@ use tidemark_places::Places;
 use tokio::time::{Instant, sleep};
 
 use crate::quorum_places::roll_back;
-use crate::quorum_rig::{ALL, NAMES, Rig};
+use crate::quorum_rig::{ALL, KEYS, NAMES, Rig};
 use crate::store::{Action, Intercepted};
 use crate::test_db::export_with;
 use crate::three_stores::write_rows;
@@ -539,4 +541,67 @@ async fn verify_names_both_places_that_lack_a_segment() {
     let named = report.problems.iter().chain(&report.also_missing);
     assert_eq!(lacking.len(), 2);
     assert_eq!(Vec::from_iter(named.map(|it| it.place.clone())), lacking);
+}
+
+/// Place 0 has forgotten all that the snapshot lacks, place 2 never got it, and place 1 is slow.
+async fn with_only_a_slow_holder(delay_ms: u64) -> Rig {
+    let rig = Rig::new().await;
+    let segments = rig.direct(1).list(Prefix::Logs, usize::MAX).await.unwrap();
+    for place in [0, 2] {
+        let in_others = rig.direct(place).list(Prefix::Logs, usize::MAX).await.unwrap();
+        let keys = segments.iter().chain(&in_others).map(|it| it.key);
+        for key in
+            keys.filter(|key| matches!(key, ObjectKey::Segment(at) if *at >= rig.ungathered[0]))
+        {
+            let Some(bytes) = rig.direct(place).get(key).await.unwrap() else { continue };
+            rig.direct(1).put(key, bytes).await.unwrap();
+            rig.lose(&[place], key).await;
+        }
+    }
+    rig.delay(1, delay_ms);
+    rig
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_export_and_a_snapshot_have_the_writes_that_only_a_slow_place_has() {
+    for delay_ms in [700, 1300, 2400] {
+        let rig = with_only_a_slow_holder(delay_ms).await;
+        assert_eq!(rig.exported().await.unwrap(), WHOLE, "{delay_ms} ms");
+
+        let rig = with_only_a_slow_holder(delay_ms).await;
+        snapshots::create(&rig.connect(), Some("s")).await.unwrap();
+        rig.delay(1, 5);
+        let options = Options { at: Some(At::Snapshot("s".into())), ..Options::default() };
+        let (text, _) = export_with(&rig.connect(), &options, Arc::new(())).await.unwrap();
+        assert!(KEYS.iter().all(|key| text.contains(key)), "{delay_ms} ms: {text}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_export_has_the_tides_and_files_that_only_a_slow_place_has() {
+    let rig = Rig::new().await;
+    let files = Vec::from_iter(rig.manifest().await.files().map(|it| it.key()));
+    let tides = rig.tides().await.into_iter().flat_map(ObjectKey::with_twin);
+    for key in tides.chain(files) {
+        rig.lose(&[0, 2], key).await;
+    }
+    rig.delay(1, 2400);
+    assert_eq!(rig.exported().await.unwrap(), WHOLE);
+}
+
+/// The slow place has newer tides each time that it answers.
+#[tokio::test(start_paused = true)]
+async fn an_export_of_a_busy_database_ends_although_its_link_to_a_place_is_slow() {
+    let rig = Rig::new().await;
+    let (_compactor, replica) = (rig.compactor().await, rig.replica().await);
+    let export = async {
+        sleep(Duration::from_secs(3)).await;
+        let places = rig.connect_with_delay(1, 2400);
+        export_with(&places, &Options::default(), Arc::new(())).await.unwrap().0
+    };
+    tokio::select! {
+        biased;
+        text = export => assert!(text.contains("busy0")),
+        _ = join_all([0, 1, 2].map(|_| write_rows(&replica, "busy", 60))) => panic!("it never ends"),
+    }
 }

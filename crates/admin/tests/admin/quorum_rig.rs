@@ -64,6 +64,13 @@ impl Rig {
         self.connect_by(self.links.clone())
     }
 
+    /// New clients, whose own requests to `place` take this many `millis`.
+    pub fn connect_with_delay(&self, place: usize, millis: u64) -> Places {
+        let mut links = self.links.clone();
+        links[place] = Arc::new(ThrottledStore::new(self.stores[place].clone(), delays(millis)));
+        self.connect_by(links)
+    }
+
     fn connect_by(&self, links: [Arc<ThrottledStore<InMemory>>; 3]) -> Places {
         let connect = move |place: &PlaceInfo| {
             let index = NAMES.iter().position(|&it| it == place.name).unwrap();

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tidemark_bucket::{Bucket, ObjectKey, Pressure};
 use tokio::time::Instant;
@@ -187,6 +188,11 @@ impl Place {
         self.view.is_unsound()
             || failure(kind).is_some()
             || Kind::GETS.into_iter().filter_map(failure).any(|it| last_answer() < Some(it.sent))
+    }
+
+    /// Whether a decision may do without the place's answer to this `kind` of request (rules Q2c and Q2d).
+    pub fn is_down(&self, kind: Kind) -> bool {
+        self.view.is_unsound() || self.outages().until_down(kind).now_or_never().is_some()
     }
 
     /// Notes an answer that came late, and before it was overdue. The place stays silent.

@@ -47,7 +47,7 @@ impl<T: Send + 'static> Rest<T> {
 
     /// The answer of `last`, which is asked again after each failure, or `None` once it is down. Safe to
     /// cancel.
-    pub(super) async fn answer_unless_down<F>(
+    pub async fn answer_unless_down<F>(
         &mut self,
         last: &Place,
         request: impl Fn(Place) -> F,

@@ -1,15 +1,11 @@
 """One bucket forgets its last second without a trace, while both others answer within 2.5 s. The
-fault model covers that. But `export` does without London, which alone has a dead replica's last
-writes, and succeeds with a backup that lacks them. [O1, H1, FM5, Q19]
-
-Cause: `Store::ask_for` (crates/admin/src/store/mod.rs) takes two places' word for an absence as
-soon as the third is late or has failed once, and leaves that out from then on. It does not wait
-until the place is down, as `Quorum::ask_for_absence` does.
+fault model covers that. `export` waits for London, which alone has a dead replica's last writes,
+so the backup has them. [O1, H1, FM5, Q19]
 
 Variants: `DELAY_MS` is added to London's answers to the command. `FAILURES=4` makes London quick,
 and fails the command's first 4 listings of the logs. `COMMAND=snapshot` makes a snapshot, and
 exports that with every bucket quick.
-Control: CONTROL=1 leaves London healthy. The backup then has the writes.
+Control: CONTROL=1 leaves London healthy.
 """
 
 import json
