@@ -1,9 +1,15 @@
-# `repair` misses lost tides that only a mirror has
+# `repair` missed lost tides that only a mirror had
 
-**Open.** **Found by** repeating the script `promotion_after_a_repair_stops_the_database`.
+**Found by** repeating the script `promotion_after_a_repair_stops_the_database`.
 
-**How it shows.** The home loses all its tides and cuts while the processes are dead. `repair --accept-loss` gives up no tide, and says that the database is repaired. Every process then exits with "the home has gone back in time". That happened in 7 of 60 runs, and in none of the 49 in which `repair` gave up tides.
+**How it showed.** The home lost its last tides and cuts while the processes were dead. `repair --accept-loss` gave up no tide, and said that the database was repaired. Every process then exited with "the home has gone back in time". That happened in 7 of 60 runs.
 
-**The cause** is probably that nothing in the home shows the lost tides, and that `repair` does not look for them in the mirrors. Whether `3a2dad47` does the same was not tried.
+**Cause.** Nothing in the home showed the lost tides, and `repair` did not look in the mirrors. It repeated the objection of its start only if it had changed nothing.
 
-**It has no test.** That script now begins again unless `repair` gives up tides, which is the case that it is for. Each script gets four tries to set up its case, where it had two.
+**Fix.** The last tides of a mirror that is ahead are evidence, as later tides in the home are. So the plan names the loss. After an objection at its start, the command checks the mirrors again before it reports success.
+
+**Not built.** `repair` could copy those tides back, and so keep their keyed writes. `places promote` keeps them today.
+
+**Test.** `repair_gives_up_the_lost_tides_that_only_the_mirrors_show` in `admin`. The script no longer begins again in this case.
+
+**Cost.** Each round of a repair lists the mirrors' tides.

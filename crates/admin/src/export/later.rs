@@ -85,7 +85,7 @@ impl LaterObjects {
     /// [`Self::read_after`], since a snapshot may have passed that slot meanwhile.
     pub fn attest_end_of(&self, walk: &Walk) -> bool {
         let (tides, copies, segments) = (&self.tides, &self.copies, &BTreeMap::new());
-        TidesEnd { walk, tides, copies, segments }.was_filled()
+        TidesEnd { walk, tides, copies, segments, mirrored: &[] }.was_filled()
     }
 
     /// What is wrong with `manifest`, if an older one has been put over the newest.

@@ -65,6 +65,7 @@ pub use self::finding::{Finding, LostWrites, Remedy};
 use self::ledger::Ledger;
 use self::reports::{announce, announce_in};
 use crate::Store;
+use crate::mirrors::tides_ahead;
 use crate::store::is_due_to_move;
 use crate::verify::{Damage, History, check_manifest};
 use crate::walk::Walk;
@@ -146,7 +147,11 @@ async fn repair_objects(
     // The history comes first: damage there stalls the whole database, and the files take long to
     // read.
     loop {
-        let check = || History::check(store, &*progress);
+        let mirrored = match store.quorum() {
+            Some(_) => Vec::new(),
+            None => tides_ahead(store.places(), &*store.manifest().await?).await,
+        };
+        let check = || History::check_after(store, None, mirrored.clone(), &*progress);
         let history = store.outside_replacement(check).await?;
         if let Some(finding) =
             manifest::restore_later(store, &history, accept_loss, &*progress).await?
@@ -241,9 +246,10 @@ async fn plan_behind(
     restored: Manifest,
     progress: &dyn Progress,
 ) -> Result<(Vec<Finding>, BTreeSet<ObjectKey>)> {
-    let database = restored.database;
+    let (database, mirrored) = (restored.database, tides_ahead(store.places(), &restored).await);
     let store = &Store::from(&store.home().for_database(database));
-    let mut history = History::check_after(store, Some(Arc::new(restored)), progress).await?;
+    let mut history =
+        History::check_after(store, Some(Arc::new(restored)), mirrored, progress).await?;
     history.problems.retain(|problem| problem.needed || problem.damage == Damage::Foreign);
     let ledger = Ledger::default();
     let mut plan = Round::new(store, &history, &ledger, Consent::PlanOnly, &[], progress)

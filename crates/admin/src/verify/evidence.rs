@@ -4,13 +4,14 @@
 //! slots of the log. Here every object has been read, so there are more witnesses:
 //!
 //! - for a segment, its log's mark;
-//! - for a tide, a segment whose replica had applied it, or a later term that has it in its
-//!   lineage;
+//! - for a tide, a segment whose replica had applied it, a later term that has it in its
+//!   lineage, or a later tide in a mirror;
 //! - for a seal of the tide log, any object of a later term.
 //!
 //! A slot's own copy shows nothing, since it is stored first.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use tidemark_bucket::format::{Seal, TideHeader, TideId};
 use tidemark_bucket::{Nonce, ObjectKey};
@@ -85,8 +86,8 @@ impl History {
 
     /// What the objects show about the end of the tides.
     pub fn tides_end(&self) -> TidesEnd<'_> {
-        let Self { walk, tides, copies, segments, .. } = self;
-        TidesEnd { walk, tides, copies, segments }
+        let Self { walk, tides, copies, segments, mirrored, .. } = self;
+        TidesEnd { walk, tides, copies, segments, mirrored }
     }
 
     /// The term that the slot at which the walk ended leads to, if it has the copy of a seal.
@@ -132,13 +133,15 @@ pub(crate) struct TidesEnd<'a> {
     pub tides: &'a BTreeMap<ObjectKey, Content>,
     pub copies: &'a BTreeMap<ObjectKey, Content>,
     pub segments: &'a BTreeMap<ObjectKey, Content>,
+    pub mirrored: &'a [Arc<TideHeader>],
 }
 
 impl<'a> TidesEnd<'a> {
     /// The headers beyond the end of the walk that may continue its chain.
     pub fn later_headers(self) -> impl Iterator<Item = &'a TideHeader> {
         let (walk, all) = (self.walk, self.tides.values().chain(self.copies.values()));
-        all.filter_map(Content::header).filter(move |header| {
+        let mirrored = self.mirrored.iter().map(Arc::as_ref);
+        all.filter_map(Content::header).chain(mirrored).filter(move |header| {
             let is_sealed = header.term != walk.term() && walk.terms.contains(&header.term);
             let is_unchosen = header.may_be_ahead() && !walk.terms.contains(&header.term);
             header.tide > walk.head.tide

@@ -38,6 +38,8 @@ pub(crate) struct History {
     pub tides: BTreeMap<ObjectKey, Content>,
     pub copies: BTreeMap<ObjectKey, Content>,
     pub segments: BTreeMap<ObjectKey, Content>,
+    /// Tides that only mirrors have. Nothing else may show that the home has lost any.
+    pub(super) mirrored: Vec<Arc<TideHeader>>,
     /// The intact marks of the logs.
     pub marks: BTreeMap<LogId, SavedMark>,
     /// The copies that could not take the place of their intact slots, each with that slot.
@@ -49,13 +51,16 @@ pub(crate) struct History {
 impl History {
     #[crate::boxed]
     pub async fn check(store: &Store, progress: &dyn Progress) -> Result<Self> {
-        Self::check_after(store, None, progress).await
+        Self::check_after(store, None, Vec::new(), progress).await
     }
 
-    /// As [`Self::check`], but with an `assumed` manifest in place of one that cannot be read.
+    /// As [`Self::check`], but with an `assumed` manifest in place of one that cannot be read. The
+    /// `mirrored` tides were read before this call.
+    #[crate::boxed]
     pub async fn check_after(
         store: &Store,
         assumed: Option<Arc<Manifest>>,
+        mirrored: Vec<Arc<TideHeader>>,
         progress: &dyn Progress,
     ) -> Result<Self> {
         let list = |folder| store.list(folder);
@@ -98,6 +103,7 @@ impl History {
             tides,
             copies,
             segments,
+            mirrored,
             marks,
             bad_copies: BTreeMap::new(),
             problems,

@@ -19,6 +19,7 @@ mod large_rows;
 mod live;
 mod lost;
 mod manifest_copy;
+mod mirrored_tides;
 mod overlap;
 mod overtaken;
 mod promote;

@@ -11,7 +11,11 @@ use tidemark_bucket::format::{Entry, Manifest, PlaceInfo, Tide, TideHeader, Tide
 use tidemark_bucket::{Bucket, ObjectKey, Prefix, Result};
 
 use super::Objection;
+use super::survey::Allowance;
 use crate::Root;
+
+/// From this many objects on, a listing has several pages, and each page has its own time.
+const MIN_LONG_LISTING: usize = 1000;
 
 /// A home or a place of a quorum, and a manifest that it had before any other place was read.
 #[derive(Clone, Copy)]
@@ -30,20 +34,40 @@ impl Baseline<'_> {
         other: &Bucket,
         root: &Root,
     ) -> Result<Option<Objection>> {
+        self.compare_within(place, other, root, &Allowance::required()).await
+    }
+
+    /// As [`Self::compare`]. It fails once the requests to `other` have used up their `allowance`.
+    pub(super) async fn compare_within(
+        &self,
+        place: &PlaceInfo,
+        other: &Bucket,
+        root: &Root,
+        allowance: &Allowance,
+    ) -> Result<Option<Objection>> {
         let by_root = self.compare_root(place, root).await?;
         let is_mirror = matches!(root, Root::Mirror(it) if it.value.database == self.manifest.database)
             || root.database().is_none();
         if by_root.is_some() || !is_mirror || self.manifest.places.is_quorum() {
             return Ok(by_root);
         }
-        let last = self.last_tides(&other.for_database(self.manifest.database)).await?;
+        let ahead = self.if_ahead(self.last_tides(other, allowance).await?).await?;
+        Ok((!ahead.is_empty()).then(|| Objection::TidesAhead(place.clone())))
+    }
+
+    /// The last tide of each term in `mirror`, if they show a tide that has counted and that the home lacks.
+    pub async fn tides_ahead(&self, mirror: &Bucket) -> Result<Vec<Arc<TideHeader>>> {
+        self.if_ahead(self.last_tides(mirror, &Allowance::required()).await?).await
+    }
+
+    async fn if_ahead(&self, last: Vec<Arc<TideHeader>>) -> Result<Vec<Arc<TideHeader>>> {
         let counted =
             |last: &[Arc<TideHeader>]| Vec::from_iter(last.iter().filter_map(|it| counted_by(it)));
         if !self.lacks_any(&counted(&last)).await? {
-            return Ok(None);
+            return Ok(Vec::new());
         }
         let kept = Box::pin(self.without_given_up(last)).await?;
-        Ok(self.lacks_any(&counted(&kept)).await?.then(|| Objection::TidesAhead(place.clone())))
+        Ok(if self.lacks_any(&counted(&kept)).await? { kept } else { Vec::new() })
     }
 
     /// Those of a mirror's `last` tides that `repair` has not given up. It does that on the operator's
@@ -99,12 +123,24 @@ impl Baseline<'_> {
     }
 
     /// The last tide of each term in `mirror`.
-    async fn last_tides(&self, mirror: &Bucket) -> Result<Vec<Arc<TideHeader>>> {
-        let mut last_of = BTreeMap::new();
-        for object in mirror.list(Prefix::Tides, usize::MAX).await? {
-            if let ObjectKey::Tide(term, tide) = object.key {
-                let last = last_of.entry(term).or_insert(tide);
-                *last = tide.max(*last);
+    async fn last_tides(
+        &self,
+        mirror: &Bucket,
+        allowance: &Allowance,
+    ) -> Result<Vec<Arc<TideHeader>>> {
+        let mirror = &mirror.for_database(self.manifest.database);
+        let (mut last_of, mut listing) = (BTreeMap::new(), mirror.listing(Prefix::Tides));
+        let mut listed = 0;
+        while let Some(page) = allowance.spend(listing.next_page()).await? {
+            listed += page.len();
+            if listed >= MIN_LONG_LISTING {
+                allowance.renew();
+            }
+            for object in page {
+                if let ObjectKey::Tide(term, tide) = object.key {
+                    let last = last_of.entry(term).or_insert(tide);
+                    *last = tide.max(*last);
+                }
             }
         }
         let read = |(term, tide)| async move {
@@ -112,7 +148,8 @@ impl Baseline<'_> {
             let found = mirror.get(key).await?.and_then(|bytes| Tide::decode(key, bytes).ok());
             Result::<_>::Ok(found.map(|it| it.header))
         };
-        let found = try_join_all(Vec::from_iter(last_of.into_iter().map(read))).await?;
+        let reads = try_join_all(Vec::from_iter(last_of.into_iter().map(read)));
+        let found = allowance.spend(reads).await?;
         Ok(found.into_iter().flatten().collect())
     }
 

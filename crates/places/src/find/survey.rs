@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use parking_lot::Mutex;
 use tidemark_bucket::format::{Manifest, PlaceInfo};
 use tidemark_bucket::{Address, Bucket, Error, Result};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::{Baseline, Objection};
 use crate::Root;
@@ -41,6 +42,37 @@ impl MayBeSilent {
     }
 }
 
+/// The time that is left to a place before it counts as silent. Only its own requests use that up, and
+/// not those to the home.
+pub(super) struct Allowance {
+    limit: Duration,
+    left: Mutex<Duration>,
+}
+
+impl Allowance {
+    fn new(limit: Duration) -> Self {
+        Self { limit, left: limit.into() }
+    }
+
+    /// That of a place which must answer.
+    pub fn required() -> Self {
+        Self::new(REQUIRED_ANSWER_TIMEOUT)
+    }
+
+    /// Runs `request`, and fails if the time is up first.
+    pub async fn spend<T>(&self, request: impl Future<Output = Result<T>>) -> Result<T> {
+        let (left, began) = (*self.left.lock(), Instant::now());
+        let answer = timeout(left, request).await;
+        *self.left.lock() = left.saturating_sub(began.elapsed());
+        answer.unwrap_or_else(|_| Err(Error::Unreachable(format!("no answer in {:?}", self.limit))))
+    }
+
+    /// Gives the whole time again, since the place has much to tell.
+    pub fn renew(&self) {
+        *self.left.lock() = self.limit;
+    }
+}
+
 /// What some places have said about a [`Baseline`].
 #[derive(Default)]
 pub struct Survey {
@@ -65,11 +97,8 @@ impl Baseline<'_> {
             |place: &PlaceInfo| !self.manifest.places.is_quorum() && !may_be_silent.includes(place);
         let ask = |place: &PlaceInfo| {
             let limit = if is_required(place) { REQUIRED_ANSWER_TIMEOUT } else { SURVEY_TIMEOUT };
-            let answer = timeout(limit, self.ask(place.clone(), connect(place)));
-            async move {
-                let late = |_| Err(Error::Unreachable(format!("no answer in {limit:?}")));
-                answer.await.unwrap_or_else(late).map_err(Error::at_first_contact)
-            }
+            let answer = self.ask(place.clone(), connect(place), Allowance::new(limit));
+            async move { answer.await.map_err(Error::at_first_contact) }
         };
         let answers = join_all(Vec::from_iter(others.iter().map(ask))).await;
         let mut survey = Survey::default();
@@ -110,15 +139,17 @@ impl Baseline<'_> {
         &self,
         place: PlaceInfo,
         client: Result<Bucket>,
+        allowance: Allowance,
     ) -> Result<(Option<Objection>, Root)> {
         let (client, ours) = (client?, self.manifest.database);
-        let root = Box::pin(Root::read(&client).await?.or_foreign_copy(&client, ours)).await?;
+        let read = async { Root::read(&client).await?.or_foreign_copy(&client, ours).await };
+        let root = allowance.spend(Box::pin(read)).await?;
         // A gateway's page looks like a damaged manifest.
         if let Root::Unreadable(_, why) = &root
-            && !client.stored_databases().await?.iter().eq([&ours])
+            && !allowance.spend(client.stored_databases()).await?.iter().eq([&ours])
         {
             return Err(Error::Unreachable(why.to_string()));
         }
-        Ok((self.compare(&place, &client, &root).await?, root))
+        Ok((self.compare_within(&place, &client, &root, &allowance).await?, root))
     }
 }

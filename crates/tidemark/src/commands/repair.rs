@@ -51,7 +51,7 @@ impl Args {
     pub fn run(self) -> Result<()> {
         process::run(4, async {
             let env = Env::system(process::cores());
-            let (places, objections) = self.bucket.places_with_objections(env).await?;
+            let (places, objections) = self.bucket.places_with_objections(env.clone()).await?;
             // A home that has lost only tides still has the segments to make them from.
             Objection::refuse(
                 objections.iter().filter(|it| !matches!(it, Objection::TidesAhead(_))),
@@ -118,10 +118,12 @@ impl Args {
                 !findings.iter().any(|it| matches!(it.remedy, Remedy::Unknown(_))),
                 "some writes may be lost; check their rows, and then run `tidemark verify`"
             );
+            if !objections.is_empty() {
+                Objection::refuse(&self.bucket.places_with_objections(env).await?.1)?;
+            }
             if findings.iter().any(|finding| finding.applied) || !kept_writes.is_empty() {
                 say!("The database is repaired.");
             } else {
-                Objection::refuse(&objections)?;
                 say!("There is nothing to repair.");
             }
             Ok(())
