@@ -137,6 +137,10 @@ impl Cursor {
             if let Some(successor) = self.source.successor_at(head.tide) {
                 return Reached::Successor(successor);
             }
+            // The probe that has proven a tide may have upheld an absence, on which the tide's age rests.
+            if let Some(absence) = self.absences.as_mut().and_then(|it| it.try_recv().ok()) {
+                return Reached::Absence(absence);
+            }
             if let Some((tide, newest_until)) =
                 self.unproven.pop_front_if(|_| self.source.is_proven(head.tide))
             {

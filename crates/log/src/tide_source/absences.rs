@@ -1,15 +1,27 @@
 //! Turns the probes of a quorum that every place has missed into [`Absence`]s, on which a reader's age
 //! rests (rule Q25 in `docs/protocol.md`).
+//!
+//! A slow place cannot be waited for, or it would make every answer stale. But one of the other two may
+//! have forgotten a tide that only the slow one has. So their word counts for good only once both have
+//! got that tide.
 
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
 use tidemark_bucket::format::TideId;
 use tidemark_bucket::timing::IDLE_PROBE_INTERVAL;
+use tidemark_crdt::TideNo;
 use tidemark_places::{Answers, Kind, Quorum, Rest, Subset};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
-use super::Absence;
 use super::requests::{Answer, Request};
 use super::sightings::Held;
+use super::{Absence, Basis};
+
+/// The checks of an absence are over before this many further tides have come.
+const MAX_RECENT_SLOTS: usize = 128;
 
 /// A probe whose first answers have come.
 #[derive(Clone, Copy)]
@@ -34,19 +46,80 @@ pub(super) enum Extent {
 
 #[derive(Clone)]
 pub(super) struct Absences {
-    pub quorum: Quorum,
-    pub sender: mpsc::Sender<Absence>,
+    quorum: Quorum,
+    sender: mpsc::Sender<Absence>,
+    recent: Arc<Mutex<Recent>>,
+}
+
+#[derive(Default)]
+struct Recent {
+    /// The places that have shown each tide in its slot.
+    holders: BTreeMap<TideNo, Subset>,
+    /// The absences that have left a slow place out, each with the two places that have answered.
+    unproven: VecDeque<(Absence, Subset)>,
+}
+
+impl Recent {
+    fn have_all(&self, places: Subset, tide: TideNo) -> bool {
+        self.holders.get(&tide).is_some_and(|&holders| holders.union(places) == holders)
+    }
 }
 
 impl Absences {
+    pub fn new(quorum: Quorum, sender: mpsc::Sender<Absence>) -> Self {
+        Self { quorum, sender, recent: Arc::default() }
+    }
+
+    /// Notes which places have shown `tide`, and passes on the absences that this upholds.
+    fn note_holders(&self, tide: TideNo, answers: &Answers<Answer>) {
+        let holding = answers.iter().filter(|(_, it)| matches!(it.held, Held::Tide(_)));
+        let new = Subset::from_iter(holding.map(|(index, _)| index));
+        if new == Subset::default() {
+            return;
+        }
+        let recent = &mut *self.recent.lock();
+        let holders = recent.holders.entry(tide).or_default();
+        *holders = holders.union(new);
+        let holders = *holders;
+        if recent.holders.len() > MAX_RECENT_SLOTS {
+            recent.holders.pop_first();
+        }
+        recent.unproven.retain(|&(absence, heard)| {
+            let is_upheld = absence.slot.tide == tide && holders.union(heard) == holders;
+            if is_upheld {
+                let upheld = Absence { is_extra: false, basis: Basis::Upheld, ..absence };
+                self.sender.try_send(upheld).ok();
+            }
+            !is_upheld
+        });
+    }
+
+    /// Passes on an `absence` that the two sound places which were `heard` have shown without the `third`.
+    fn send_without(&self, third: usize, absence: Absence, heard: Subset) {
+        let (mut recent, tide) = (self.recent.lock(), absence.slot.tide);
+        if self.quorum.places()[third].is_down(Kind::TideRead) || recent.have_all(heard, tide) {
+            self.sender.try_send(absence).ok();
+            return;
+        }
+        if recent.have_all(heard, tide.saturating_sub(1)) {
+            self.sender.try_send(Absence { basis: Basis::Pair, ..absence }).ok();
+        }
+        if recent.unproven.len() == MAX_RECENT_SLOTS {
+            recent.unproven.pop_front();
+        }
+        recent.unproven.push_back((absence, heard));
+    }
+
     /// Judges a probe by its `answers`, once the `rest` of them has come.
     pub fn await_rest(&self, probed: Probed, answers: &Answers<Answer>, rest: Rest<Answer>) {
         let Probed { slot, sent, extent } = probed;
+        self.note_holders(slot.tide, answers);
         let mut held = Vec::from_iter(answers.iter().flat_map(|(_, it)| it.both()));
         let (this, heard, unheard) = (self.clone(), answers.heard(), answers.unheard());
         rest.finish(move |further| {
             held.extend(further.iter().flat_map(Answer::both));
-            let absence = Absence { slot, at: sent, is_extra: extent == Extent::Extra };
+            let is_extra = extent == Extent::Extra;
+            let absence = Absence { slot, at: sent, is_extra, basis: Basis::Everyone };
             let env = this.quorum.env().clone();
             if held.iter().any(|&it| it != Held::Nothing) {
                 // A tide that was just landing takes the reader another round trip, in which its age
@@ -59,9 +132,9 @@ impl Absences {
             }
             match unheard.filter(|_| further.is_empty()) {
                 None => drop(this.sender.try_send(absence)),
-                Some(_) if extent != Extent::Pair => env.spawn_detached(async move {
+                Some(third) if extent != Extent::Pair => env.spawn_detached(async move {
                     if this.quorum.confirm_sound(heard).await.is_ok() {
-                        this.sender.try_send(absence).ok();
+                        this.send_without(third, absence, heard);
                     }
                 }),
                 Some(_) => {}

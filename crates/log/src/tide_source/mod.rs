@@ -81,6 +81,19 @@ pub(crate) struct Absence {
     pub at: Instant,
     /// Whether the source has sent that probe by itself, so that the reader has seen no miss.
     pub is_extra: bool,
+    pub basis: Basis,
+}
+
+/// What an [`Absence`] rests on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Basis {
+    /// The word of every place but one that is down.
+    Everyone,
+    /// The word of two places that have the tide before. The third is slow, and may have what one of them
+    /// has forgotten.
+    Pair,
+    /// The earlier word of two places, both of which have got the slot's tide since.
+    Upheld,
 }
 
 /// A source, and in a quorum the absences that its probes show after they have returned.

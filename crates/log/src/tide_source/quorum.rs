@@ -99,7 +99,7 @@ impl QuorumTides {
         // A term's first tide has all that was written since the last term stopped.
         let (sightings, expected) = (Mutex::default(), Expected::Large.into());
         let [last_fetched, next_confirming, witness_read] = [Instant::now(); 3].map(Mutex::new);
-        let absences = Absences { quorum: quorum.clone(), sender: absences };
+        let absences = Absences::new(quorum.clone(), absences);
         Self {
             is_new: true.into(),
             in_a_row: Mutex::default(),

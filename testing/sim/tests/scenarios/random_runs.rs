@@ -224,17 +224,10 @@ fn a_quorum_converges_in_time_after_many_takeovers() {
     check_each([9], |seed| Kind::QuorumTakeovers.run(seed, Level::INFO));
 }
 
-/// Still open. A replica that has just started and read a backlog gives an age that is 0.3 s too low.
-#[test]
-#[should_panic(expected = "breaks Age")]
-fn a_new_replica_of_a_quorum_knows_its_age() {
-    check_each([8], |seed| Kind::QuorumLosses.run(seed, Level::INFO));
-}
-
 #[test]
 fn a_quorum_loses_nothing_if_one_place_forgets_while_another_fails() {
     let total = Mutex::new(Tally::default());
-    check_each((0..8).chain(9..30), |seed| {
+    check_each(0..30, |seed| {
         let mut report = Kind::QuorumLosses.run(seed, Level::INFO);
         *total.lock() += report.tally;
         report.violation.take_if(|it| it.detail.starts_with("all else held"));
