@@ -106,6 +106,14 @@ fn awaits_floors(state: &mut State, tide: TideNo, began: Instant) -> bool {
     is_any_behind
 }
 
+/// Whether a checked delete of `row` may have been in progress when a write had its `arrival`.
+pub(super) fn had_intent(state: &State, row: &RowKey, arrival: &HeldStamp) -> bool {
+    let HeldStamp { header, may_follow_checked_delete, .. } = arrival;
+    let intents = || state.layers().unseen_deletes(&row.intent(), &Past::of_tides(header.tidemark));
+    *may_follow_checked_delete
+        && intents().is_none_or(|all| all.iter().any(|it| it.tide <= header.tide))
+}
+
 /// Waits until the tides have decided the checked deletes that could overrule `ops`.
 pub(super) async fn wait_for_checked_deletes<F>(
     shared: &Shared,

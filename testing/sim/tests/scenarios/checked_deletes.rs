@@ -3,9 +3,10 @@
 use futures::future::join_all;
 use tidemark_crdt::{Condition, Test, TideNo};
 use tidemark_replica::{Error, Pull, Saved, WriteError};
-use tidemark_sim::{Cut, Node, Plan, World};
+use tidemark_sim::{Cut, Latency, Node, Plan, World};
 use tokio::time::{Instant, sleep};
 
+use crate::expiry::expires_in;
 use crate::{
     all_ready, delete, gatherer, key, millis, regions, run_scenario, secs, set, short_timers, shows,
 };
@@ -192,6 +193,52 @@ fn a_checked_delete_does_not_outlive_its_intent() {
         let (deleted, updated) = futures::join!(deleter.send(london, &write), updating);
         assert!(deleted.result.is_err() && updated.is_ok(), "{deleted:?} and {updated:?}");
         assert!(shows(world, us_east, "L1").await);
+        Ok(())
+    });
+}
+
+/// The key is 3 s older than the delete, which is saved before the write reaches Sydney.
+#[test]
+fn a_late_write_brings_no_row_back_at_a_replica_that_lacks_the_checked_delete() {
+    for has_home in [true, false] {
+        run_scenario(Plan { latency: Latency::Cloud, ..Plan::default() }, async |world| {
+            all_ready(world).await?;
+            let [us_east, _, sydney] = regions(world);
+            let since = book(world, &["S1"]).await;
+            let mut client = world.client();
+            client.timeout = secs(10);
+            let write_key = world.new_key(0, sydney.home().filter(|_| has_home));
+            let write = world.keyed_write(&client, write_key, set("S1", "late"), false);
+            sleep(secs(3)).await;
+            checked_delete(world, us_east, &["S1"], since).await.unwrap();
+            let result = client.send(sydney, &write).await.result;
+            assert_eq!(result.unwrap_err().error, Error::RowDeleted(key("S1")));
+            Ok(())
+        });
+    }
+}
+
+/// Still open. An expiry has no intent, so a replica that lacks its tide knows nothing of it.
+#[test]
+#[should_panic(expected = "the row is back")]
+fn a_late_write_brings_no_row_back_at_a_replica_that_lacks_its_expiry() {
+    let plan = Plan { latency: Latency::Cloud, expire: true, ..Plan::default() };
+    run_scenario(plan, async |world| {
+        all_ready(world).await?;
+        let [us_east, _, sydney] = regions(world);
+        let mut client = world.client();
+        client.write(us_east, expires_in(world, "S1", 5)).await.unwrap();
+        sleep(secs(1)).await;
+        let write = world.keyed_write(&client, world.new_key(0, None), set("S1", "late"), false);
+        let mut reader = world.client();
+        while !reader
+            .read(us_east, vec![key("S1")], Pull::None)
+            .await
+            .is_ok_and(|it| it.value[0].is_none())
+        {
+            sleep(millis(10)).await;
+        }
+        assert!(client.send(sydney, &write).await.result.is_err(), "the row is back");
         Ok(())
     });
 }

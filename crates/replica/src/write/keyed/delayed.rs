@@ -21,6 +21,7 @@ use crate::Error;
 use crate::rows::{TideSummary, Wanted, check_existence, search_old_tides};
 use crate::state::{State, Times};
 use crate::write::WriteRequest;
+use crate::write::intents::had_intent;
 
 /// The deletes of an attempt's rows that came clearly after its write's first sending, and that no
 /// token covers.
@@ -80,9 +81,15 @@ impl KeyedAttempt<'_> {
         later.known.seen = known.seen.max(state.header().tide);
 
         // A delete that the write has not seen is concurrent with its changes, and the join decides. But
-        // nothing overrules the write's own deletes, which would erase a new row.
+        // nothing overrules the write's own deletes, which would erase a new row. Nor does a checked delete
+        // overrule anything, and one that had begun before the write arrived may be saved already.
+        let arrived_late = stamp.moment.times.store_ms >= sent_by_ms;
         let changed = changed_rows(&self.ops);
-        let counts = |row: &RowKey, tide, at| stamp.past.sees(tide, at) || !changed.contains(row);
+        let arrival = request.arrival.held.as_ref().filter(|_| arrived_late);
+        let has_intent = |row: &RowKey| arrival.is_some_and(|it| had_intent(state, row, it));
+        let counts = |row: &RowKey, tide, at| {
+            stamp.past.sees(tide, at) || !changed.contains(row) || has_intent(row)
+        };
         let in_tides = later.found.iter().find(|(row, tide, at)| counts(row, *tide, *at));
         let is_deleted_in_own_log = |row: &&RowKey| {
             let own = state.shown_layer(row).and_then(|layer| layer.tombstone());
@@ -98,10 +105,10 @@ impl KeyedAttempt<'_> {
         if let Some(upto) = list.incomplete_up_to(sent_by_ms, &known) {
             return Ok(Some(Step::SearchOldTides(Unlisted { upto, known })));
         }
-        let arrived_late = stamp.moment.times.store_ms >= sent_by_ms;
         let deletes = self.ops.iter().any(|op| op.change == Change::Delete);
         let is_current = self.has_drained || self.has_caught_up;
-        Ok((arrived_late && deletes && !is_current).then_some(Step::CatchUp))
+        let may_miss_one = || arrived_late && deletes || changed.iter().any(|row| has_intent(row));
+        Ok((!is_current && may_miss_one()).then_some(Step::CatchUp))
     }
 
     /// Looks for the deletes that the replica's list lacks.
