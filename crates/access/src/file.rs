@@ -105,7 +105,7 @@ fn add(entries: &mut Entries, token: TokenHash, entry: Entry, number: usize) -> 
 /// In `name=Acme #12 prefix=acme/`, the comment would take away the limit.
 fn check_comment(words: &[&str]) -> Result<()> {
     ensure!(
-        !words.iter().any(|word| word.contains("prefix=") || word.contains("table=")),
+        !words.iter().any(|word| has_limit(word)),
         "`prefix=` or `table=` comes after a `#`, where it would limit nothing; move it before \
          the `#`, or move the comment to a line of its own"
     );
@@ -139,6 +139,7 @@ fn parse_line(words: &[&str]) -> Result<(TokenHash, Entry)> {
     let [role, token, options @ ..] = words else { bail!(FORM) };
     let role = role.parse().ok().context(FORM)?;
     ensure!(option(token).is_none(), "the token is missing; it comes right after the role");
+    ensure!(!has_limit(token), "the token has an option in it; put a space between the two");
     ensure!(!is_quoted(token), "the token is in quotes; remove them");
 
     let mut values = [None; OPTIONS.len()];
@@ -152,6 +153,10 @@ fn parse_line(words: &[&str]) -> Result<(TokenHash, Entry)> {
         let name = OPTIONS[index];
         ensure!(!value.is_empty(), "`{name}=` is empty; give it a value, or leave it out");
         ensure!(!is_quoted(value), "the value of `{name}=` is in quotes; remove them");
+        ensure!(
+            !has_limit(value),
+            "the value of `{name}=` has another option in it; put a space between the two"
+        );
         ensure!(values[index].replace(value).is_none(), "`{name}=` is given twice");
     }
     let [name, tables, prefix] = values;
@@ -165,6 +170,11 @@ fn parse_line(words: &[&str]) -> Result<(TokenHash, Entry)> {
 fn option(word: &str) -> Option<(usize, &str)> {
     let (name, value) = word.split_once('=')?;
     Some((OPTIONS.iter().position(|&it| it == name)?, value))
+}
+
+/// Whether `text` has an option that would limit a token, if it were a word of its own.
+fn has_limit(text: &str) -> bool {
+    text.contains("prefix=") || text.contains("table=")
 }
 
 fn is_quoted(word: &str) -> bool {
@@ -244,6 +254,9 @@ mod tests {
             ("read secret table=*", "table name"),
             ("read secret prefix=\"a b\"", "in quotes"),
             ("read secret prefix=a prefix=b", "twice"),
+            ("read secret name=a,table=t,prefix=a/", "another option"),
+            ("read secret prefix=a/;table=t", "another option"),
+            ("read secret,prefix=a/", "an option in it"),
             ("read secret name=Acme #12 prefix=acme/", "after a `#`"),
             ("read secret prefix=acme/ #table=t", "after a `#`"),
             ("admin eyes", "line 1 and line 2"),
