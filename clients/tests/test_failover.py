@@ -79,7 +79,8 @@ def test_a_write_whose_row_was_deleted_is_not_sent_again(
         with pytest.raises(RowDeleted):
             connect(f"http://127.0.0.1:{server.server_port}").write([S1.incr("n")], pull="strong")
         server.shutdown()
-    assert len(attempts) == 1
+    # An empty write only asks for the time.
+    assert len([body for body in attempts if body]) == 1
 
 
 def test_a_write_whose_answer_is_lost_is_sent_again_and_counts_once(
@@ -206,7 +207,16 @@ def lose_one_answer(replica: str, instead: bytes) -> str:
     def serve() -> None:
         # The client's first request is not its write, but the request for its key's home.
         listener.accept()[0].close()
-        with listener, listener.accept()[0] as client, socket.create_connection(address) as server:
+        client = listener.accept()[0]
+        # If no other replica has told it the time, it then sends an empty write.
+        if b"content-length: 0\r" in client.recv(65536, socket.MSG_PEEK).lower():
+            with client:
+                client.recv(65536)
+                body = b'{"code":"invalid","detail":"","outcome":"refused"}'
+                head = b"HTTP/1.1 400 Bad Request\r\nconnection: close\r\ncontent-length: %d"
+                client.sendall(head % len(body) + b"\r\n\r\n" + body)
+            client = listener.accept()[0]
+        with listener, client, socket.create_connection(address) as server:
             while server not in select.select([client, server], [], [])[0]:
                 server.sendall(client.recv(65536))
             client.sendall(instead)
@@ -353,6 +363,8 @@ def test_failing_fast_still_settles_a_write_in_doubt(
     cluster: Cluster, connect: type[Client]
 ) -> None:
     db = connect(cluster.start(1), timeout=2, retry_for=3600, fail_fast=True)
+    # A client that has not been told the time sends no write.
+    db.write([RowId("shipments", "other").incr("scans")])
     cluster.pause(0)
     threading.Timer(5, cluster.resume, [0]).start()
     db.write([S1.incr("scans")])

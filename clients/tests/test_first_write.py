@@ -122,6 +122,15 @@ def test_no_key_follows_a_jump_of_the_wall_clock_while_the_replica_is_silent(
 
 
 @pytest.mark.parametrize("connect", WITH_FETCH, indirect=True)
+def test_no_first_key_is_sent_while_the_replica_is_silent(connect: type[Client]) -> None:
+    """A key from the client's own clock could be dated after a delete that came during the call."""
+    with mock_replica() as replica:
+        replica.unanswered = 4
+        connect(replica.url, retry_for=60).write(WRITE)
+    assert max(replica.errors) < 60
+
+
+@pytest.mark.parametrize("connect", WITH_FETCH, indirect=True)
 def test_a_first_write_goes_to_no_replica_that_was_silent_about_the_time(
     connect: type[Client],
 ) -> None:

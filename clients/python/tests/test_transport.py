@@ -17,6 +17,7 @@ from tidemark._admission import MAX_CALLS, Lane
 
 S1 = RowId("shipments", "S1")
 ANSWER = b'HTTP/1.1 200 OK\r\ncontent-length: 12\r\n\r\n{"name":"a"}'
+READY = b'HTTP/1.1 200 OK\r\ncontent-length: 29\r\n\r\n{"clock":1800000000,"home":1}'
 
 
 @contextmanager
@@ -48,10 +49,12 @@ def test_no_call_outlives_retry_for(connect_python: type[Client], start: bytes |
             connection.sendall(b"x" if start else b"")
 
     with serve(drip) as url:
-        db, began = connect_python([url, url], timeout=60, retry_for=2), time.monotonic()
-        with pytest.raises(WriteUnknown):
-            db.write([S1.incr("scans")])
-        assert time.monotonic() - began < 4
+        # Without the caller's key, the write waits for the time, and is never sent.
+        for key, outcome in ("key", WriteUnknown), (None, WriteRefused):
+            db, began = connect_python([url, url], timeout=60, retry_for=2), time.monotonic()
+            with pytest.raises(outcome):
+                db.write([S1.incr("scans")], idempotency_key=key)
+            assert time.monotonic() - began < 4
 
 
 def test_a_name_that_never_resolves_is_within_retry_for(
@@ -112,7 +115,9 @@ def test_writes_beyond_the_limit_wait_unsent_and_reads_pass_them(
 
     def answer_only_reads(connection: socket.socket) -> None:
         while request := connection.recv(65536):
-            if request.startswith(b"GET"):
+            if request.startswith(b"GET /readyz"):
+                connection.sendall(READY)
+            elif request.startswith(b"GET"):
                 connection.sendall(ANSWER)
             else:
                 writes.append(request)

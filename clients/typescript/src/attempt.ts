@@ -11,8 +11,6 @@ import { complete, NO_VECTOR, type SentVersion } from "./vectors.js";
 /** A replica answers at its deadline, with an outcome. That is worth waiting a little longer for. */
 const GRACE_MS = 1000;
 const CONNECT_TIMEOUT_MS = 2000;
-/** How a replica, or a proxy for it, says that it is not ready. */
-const UNREADY = [502, 503, 504];
 
 /** The fields of an answer or a problem that concern the client and not its caller. */
 export interface Envelope extends Hints {
@@ -87,8 +85,6 @@ export interface Attempt {
 /** Makes the requests of one client. */
 export class Sender {
   #vector = NO_VECTOR;
-  /** Whether `/readyz` has ever said that a replica is not ready. */
-  hasMetUnready = false;
 
   constructor(
     readonly transport: Transport,
@@ -166,7 +162,6 @@ export class Sender {
     const begun = Exchange.begin(this.transport, request, deadline, undefined);
     const answer = await begun.catch(() => undefined);
     const hints = (await answer?.json(deadline).catch(() => null)) as Hints | null | undefined;
-    this.hasMetUnready ||= UNREADY.includes(answer?.status ?? 0);
     if (!answer) return "unresponsive";
     return answer.isSuccess ? { ...hints } : "degraded";
   }

@@ -228,8 +228,7 @@ export class Fleet {
     if (!call.isSlow && this.replicas.all.length > 1 && this.retryForMs > 0) {
       timeoutMs = Math.min(timeoutMs, replica.shortTimeoutMs * 2 ** round);
     }
-    const mustAsk = this.#sender.hasMetUnready || this.#keys.hasLostClock;
-    if (attempts && !attempts.mayBeStored && !this.#keys.hasClock && mustAsk) {
+    if (attempts && !attempts.mayBeStored && !this.#keys.hasClock) {
       const empty = { replica, session: undefined, key: undefined, timeoutMs, deadline };
       const obstacle = await this.#sendEmptyWrite(call, empty);
       if (obstacle) return obstacle;

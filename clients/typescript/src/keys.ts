@@ -11,6 +11,8 @@
 const MAX_CONFIRMATIONS = 64;
 /** The wall clock gains more than this on the monotonic one only if the machine sleeps, or it is set. */
 const MAX_DRIFT_MS = 1000;
+/** This machine's clocks may run fast, so the time is asked for again after this long. */
+const MAX_READING_AGE_MS = 30_000;
 /** A home takes a key by the fast path for 3 s. An attempt that came later would only wait for it. */
 const MAX_AGE_FOR_HOME_MS = 2000;
 
@@ -54,6 +56,8 @@ export class Keys {
   #offsetMs: number | undefined;
   /** This machine's wall clock minus the monotonic one, at that moment. */
   #wallOffsetMs = 0;
+  /** That moment, by the monotonic clock. */
+  #takenMs = -Infinity;
 
   /** How long the machine seems to have slept. The monotonic clock stands still meanwhile. */
   get #sleptMs(): number {
@@ -61,14 +65,9 @@ export class Keys {
     return gainMs > MAX_DRIFT_MS ? gainMs : 0;
   }
 
-  /** Whether a replica has told the time since this machine last slept. */
+  /** Whether a replica has told the time lately, and since this machine last slept. */
   get hasClock(): boolean {
-    return this.#offsetMs !== undefined && this.#sleptMs === 0;
-  }
-
-  /** Whether the time was known, until this machine slept or its wall clock was set. */
-  get hasLostClock(): boolean {
-    return this.#offsetMs !== undefined && !this.hasClock;
+    return performance.now() - this.#takenMs < MAX_READING_AGE_MS && this.#sleptMs === 0;
   }
 
   /** The replicas' time, or else this machine's. */
@@ -99,6 +98,7 @@ export class Keys {
     const highestMs = 1000 * hints.clock - sentMs;
     this.#offsetMs = Math.min(Math.max(this.#offsetMs ?? lowestMs, lowestMs), highestMs);
     this.#wallOffsetMs = Date.now() - performance.now();
+    this.#takenMs = performance.now();
     home.observe(hints.home);
   }
 }

@@ -5,8 +5,6 @@ mod connections;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use reqwest::header::CONTENT_LENGTH;
@@ -42,8 +40,6 @@ pub(crate) struct Fleet {
     pub last_vector: LastVector,
     /// When the last search for the clock ended. It is locked during one.
     clock_search: Mutex<Option<Instant>>,
-    /// Whether a replica, or a proxy for it, has told such a search that it is not ready.
-    has_met_unready: AtomicBool,
     writers: Option<Box<Fleet>>,
     options: Options,
 }
@@ -68,7 +64,6 @@ impl Fleet {
             batches: Batches::default(),
             last_vector: LastVector::default(),
             clock_search: Mutex::default(),
-            has_met_unready: AtomicBool::default(),
             options,
         })
     }
@@ -145,8 +140,7 @@ impl Fleet {
             let deadline = rounds.until_deadline().and_then(|left| sent.checked_add(left));
             let this = Attempt { fleet: self, replica, timeout, deadline };
             let mut obstacle = None;
-            let must_ask = || self.has_met_unready.load(Relaxed) || self.keys.has_lost_clock();
-            if makes_key() && !self.keys.has_clock() && must_ask() {
+            if makes_key() && !self.keys.has_clock() {
                 obstacle = Box::pin(self.send_empty_write(this)).await;
             }
             let result = match obstacle {
@@ -208,7 +202,6 @@ impl Fleet {
             if answer.status().is_success() {
                 self.retries.health.set(replica, Condition::Healthy);
             }
-            self.has_met_unready.fetch_or(matches!(answer.status().as_u16(), 502..=504), Relaxed);
             if let Ok(hints) = answer.json().await {
                 self.record_first_hints(replica, hints, sent);
             }

@@ -18,6 +18,8 @@ const NAME_BYTES: usize = 12;
 const MAX_CONFIRMATIONS: u32 = 64;
 /// The wall clock gains more than this on the monotonic one only if the machine sleeps, or it is set.
 const MAX_DRIFT: Duration = Duration::from_secs(1);
+/// This machine's clocks may run fast, so the time is asked for again after this long.
+const MAX_READING_AGE: Duration = Duration::from_secs(30);
 
 /// A home takes a key by the fast path for 3 s. An attempt that came later would only wait for it.
 const MAX_AGE_FOR_HOME_S: u64 = 2;
@@ -74,6 +76,10 @@ impl Reading {
         (gain > MAX_DRIFT).then_some(gain)
     }
 
+    fn is_current(self) -> bool {
+        self.monotonic.elapsed() < MAX_READING_AGE && self.slept().is_none()
+    }
+
     fn now(self) -> Duration {
         self.clock.saturating_add(self.monotonic.elapsed() + self.slept().unwrap_or_default())
     }
@@ -115,14 +121,9 @@ impl Keys {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    /// Whether a replica has told the time since this machine last slept.
+    /// Whether a replica has told the time lately, and since this machine last slept.
     pub fn has_clock(&self) -> bool {
-        self.state().clock.is_some_and(|reading| reading.slept().is_none())
-    }
-
-    /// Whether the time was known, until this machine slept or its wall clock was set.
-    pub fn has_lost_clock(&self) -> bool {
-        self.state().clock.is_some_and(|reading| reading.slept().is_some())
+        self.state().clock.is_some_and(Reading::is_current)
     }
 
     /// A new key for the call with `start`. It names the home at `replica`, if that may still take it by
@@ -134,7 +135,7 @@ impl Keys {
             None => SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
         };
         let born = now.saturating_sub(start.monotonic.elapsed()).min(start.clock.unwrap_or(now));
-        if state.clock.is_some_and(|reading| reading.slept().is_none()) {
+        if state.clock.is_some_and(Reading::is_current) {
             start.clock = Some(born);
         }
         let born = born.as_secs();
@@ -191,6 +192,15 @@ mod tests {
         tokio::time::advance(Duration::from_secs(5)).await;
         let late = keys.make(&mut start, Some(0));
         assert!(late.starts_with("tidemark:1000.") && !late.contains('@'), "{late}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_time_must_be_told_again_after_a_while() {
+        let keys = Keys::new(1);
+        keys.record_hints(0, Hints { clock: Some(1000.0), home: Some(7) }, Instant::now());
+        assert!(keys.has_clock());
+        tokio::time::advance(MAX_READING_AGE).await;
+        assert!(!keys.has_clock());
     }
 
     #[test]

@@ -73,8 +73,6 @@ MAX_PAUSE = 1.0
 # A call leaves an unresponsive replica out for this many times as long as it waited for it. So a
 # replica that is down is in every round, and one that is paused takes little of the call's time.
 REST_FACTOR = 3
-# How a replica, or a proxy for it, says that it is not ready.
-UNREADY = (502, 503, 504)
 
 REPLICA_FAULTS = {
     "unreachable": Condition.UNRESPONSIVE,
@@ -139,7 +137,6 @@ class Fleet:
             self.all_origins += self._for_writes.origins
         self._health = Health(len(urls))
         self._keys = Keys(len(urls))
-        self._has_met_unready = False
         self._budget = RetryBudget()
         self._read_window, self._write_window = Window(), Window()
         self._vector = NO_VECTOR
@@ -401,7 +398,7 @@ class Fleet:
 
         Returns the reply if the write must not follow, since its key could not be replaced.
         """
-        if self._keys.has_clock or not (self._has_met_unready or self._keys.has_lost_clock):
+        if self._keys.has_clock:
             return None
         empty, sent = replace(call, body=b""), time.monotonic()
         reply = yield self._request(self.origins[index], empty, None, None, timeout, deadline)
@@ -428,7 +425,6 @@ class Fleet:
         end = now + min(timeout, (deadline - now) / 2)
         reply = yield Request(origin, origin.encode(path, {}, None), end, end, end)
         if not (isinstance(reply, Response) and reply.is_success):
-            self._has_met_unready |= isinstance(reply, Response) and reply.status in UNREADY
             return reply
         with suppress(*MALFORMED):
             self._keys.learn(index, reply.json, now)

@@ -16,6 +16,8 @@ from typing import Any
 MAX_CONFIRMATIONS = 64
 # The wall clock gains more seconds on the monotonic one only if the machine sleeps, or it is set.
 MAX_DRIFT = 1.0
+# This machine's clocks may run fast, so the time is asked for again after so many seconds.
+MAX_READING_AGE = 30.0
 # A home takes a key by the fast path for 3 s. An attempt that came later would only wait for it.
 MAX_AGE_FOR_HOME = 2
 
@@ -53,6 +55,11 @@ class _Reading:
     """A replica's `clock` minus the monotonic one."""
     wall_offset: float
     """This machine's wall clock minus the monotonic one, at that moment."""
+    taken: float
+    """That moment, by the monotonic clock."""
+
+    def is_current(self) -> bool:
+        return time.monotonic() - self.taken < MAX_READING_AGE and not self.slept()
 
     def slept(self) -> float:
         """How long the machine seems to have slept. The monotonic clock stands still meanwhile."""
@@ -69,13 +76,8 @@ class Keys:
 
     @property
     def has_clock(self) -> bool:
-        """Whether a replica has told the time since this machine last slept."""
-        return self._reading is not None and not self._reading.slept()
-
-    @property
-    def has_lost_clock(self) -> bool:
-        """Whether the time was known, until this machine slept or its wall clock was set."""
-        return self._reading is not None and not self.has_clock
+        """Whether a replica has told the time lately, and since this machine last slept."""
+        return self._reading is not None and self._reading.is_current()
 
     def now(self) -> float:
         """The replicas' time, or else this machine's."""
@@ -100,7 +102,7 @@ class Keys:
             lowest, highest = (float(answer["clock"]) - at for at in (time.monotonic(), sent))
             known = lowest if self._reading is None else self._reading.offset
             offset = min(max(known, lowest), highest)
-            self._reading = _Reading(offset, time.time() - time.monotonic())
+            self._reading = _Reading(offset, time.time() - time.monotonic(), time.monotonic())
             self._homes[replica].observe(int(answer["home"]))
         elif "clock" in answer:
             # The replica is starting or stopping.

@@ -28,7 +28,7 @@ async fn a_saved_write_whose_answer_is_lost_is_sent_again_and_counts_once() -> R
     let cases = common.into_iter().flat_map(|loss| [(true, loss), (false, loss)]);
     for (index, (http1, loss)) in cases.chain([(false, Loss::StreamReset)]).enumerate() {
         let row = shipment(&format!("S{index}"));
-        let (url, proxy) = lose_one_answer(&cluster, http1, loss).await?;
+        let (url, proxy) = lose_one_answer(&cluster, http1, loss, false).await?;
         let options = Options { http1, ..Options::default() };
         let mut db = Client::with_options([url, cluster.url(SECOND)], options)?;
 
@@ -46,7 +46,7 @@ async fn an_unknown_write_carries_the_key_with_which_to_send_it_again() -> Resul
     let cluster = start(2).await?;
     let cases = [(true, Loss::HangUp), (false, Loss::HangUp), (false, Loss::StreamReset)];
     for (index, (http1, loss)) in cases.into_iter().enumerate() {
-        let (url, proxy) = lose_one_answer(&cluster, http1, loss).await?;
+        let (url, proxy) = lose_one_answer(&cluster, http1, loss, true).await?;
         let mut alone = Client::with_options([url], Options { http1, ..without_retries() })?;
         let (mut db, row) = (Client::new([cluster.url(SECOND)])?, shipment(&format!("S{index}")));
         let outcome = alone.write([row.incr("scans", 1)]).await;
@@ -79,6 +79,7 @@ async fn lose_one_answer(
     cluster: &Cluster,
     http1: bool,
     loss: Loss,
+    is_alone: bool,
 ) -> Result<(String, JoinHandle<Result<()>>)> {
     let listener = TcpListener::bind("127.0.0.1:0").await?;
     let url = format!("http://{}", listener.local_addr()?);
@@ -86,6 +87,9 @@ async fn lose_one_answer(
     let proxy = tokio::spawn(async move {
         // The client's first request is not its write, but the question for its key's home.
         drop(listener.accept().await?);
+        if is_alone {
+            reject_empty_write(listener.accept().await?.0, http1).await?;
+        }
         let client = listener.accept().await?.0;
         drop(listener);
         match http1 {
@@ -94,6 +98,27 @@ async fn lose_one_answer(
         }
     });
     Ok((url, proxy))
+}
+
+/// A client that no replica has told the time sends an empty write before the real one.
+async fn reject_empty_write(mut client: TcpStream, http1: bool) -> Result<()> {
+    const PROBLEM: &str = r#"{"code":"invalid","detail":"","outcome":"refused"}"#;
+    if http1 {
+        client.read_u8().await?;
+        let head =
+            format!("HTTP/1.1 400 \r\nconnection: close\r\ncontent-length: {}", PROBLEM.len());
+        client.write_all(format!("{head}\r\n\r\n{PROBLEM}").as_bytes()).await?;
+        tokio::io::copy(&mut client, &mut tokio::io::sink()).await?;
+        return Ok(());
+    }
+    let mut client = h2::server::handshake(client).await?;
+    let (_, mut respond) = client.accept().await.context("no request")??;
+    client.graceful_shutdown();
+    let mut body = respond.send_response(Response::builder().status(400).body(())?, false)?;
+    body.send_data(Bytes::from_static(PROBLEM.as_bytes()), true)?;
+    drop((body, respond));
+    while let Some(Ok(_)) = client.accept().await {}
+    Ok(())
 }
 
 async fn lose_over_http1(mut client: TcpStream, replica: TcpStream, loss: Loss) -> Result<()> {

@@ -1,6 +1,6 @@
-"""Behind a proxy that never answers `/readyz`, a client with a wrong clock fails its first write.
+"""Behind a proxy that never answers `/readyz`, a client with a wrong clock saves its first write.
 
-It dates the key by its own clock, and may not replace a key that the proxy could have repeated.
+It must not date the key by its own clock, since the proxy could repeat that key.
 CONTROL=1 passes `/readyz` on."""
 
 import time
