@@ -6,6 +6,8 @@
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result, ensure};
 use http::HeaderMap;
@@ -128,14 +130,20 @@ pub struct Tokens {
     file: PathBuf,
     is_exposed: bool,
     grants: RwLock<Grants>,
+    /// Whether the last good file had limits. A bad one may since have revoked every such token.
+    had_limits: AtomicBool,
 }
 
 impl Tokens {
     /// Reads the token file. A server that `is_exposed` to other machines takes no short token. Any
     /// other may run with no tokens at all.
     pub fn load(file: &Path, is_exposed: bool) -> Result<Self> {
-        let tokens = Self { file: file.into(), is_exposed, grants: RwLock::default() };
+        let tokens = Self::without_grants(file, is_exposed);
         tokens.reload().map(|()| tokens)
+    }
+
+    fn without_grants(file: &Path, is_exposed: bool) -> Self {
+        Self { file: file.into(), is_exposed, grants: RwLock::default(), had_limits: false.into() }
     }
 
     /// Reads the file again. If it is bad, each token keeps only the rights that it had and that a good
@@ -144,20 +152,24 @@ impl Tokens {
         let result = match std::fs::read(&self.file) {
             Ok(bytes) => self.apply(&String::from_utf8_lossy(&bytes)),
             Err(error) => {
-                self.apply("").ok();
-                Err(error.into())
+                let nothing = file::parse("", false);
+                self.apply_parsed(Parsed { result: Err(error.into()), ..nothing })
             }
         };
         result.with_context(|| format!("cannot use the token file {}", self.file.display()))
     }
 
     fn apply(&self, text: &str) -> Result<()> {
-        let Parsed { mut entries, result, unterminated, short_token_line } =
-            file::parse(text, !self.is_exposed);
+        self.apply_parsed(file::parse(text, !self.is_exposed))
+    }
+
+    fn apply_parsed(&self, parsed: Parsed) -> Result<()> {
+        let Parsed { mut entries, result, unterminated, short_token_line } = parsed;
         let old = self.grants.upgradable_read();
-        let result =
-            result.and_then(|()| unterminated.map_or(Ok(()), |it| check_last(it, &entries, &old)));
+        let check_last = |it| check_last(it, &entries, &old, self.had_limits.load(Relaxed));
+        let result = result.and_then(|()| unterminated.map_or(Ok(()), check_last));
         if result.is_ok() {
+            self.had_limits.store(entries.values().any(|(_, it)| it.scope.is_limited()), Relaxed);
             warn_of_risks(&entries, short_token_line);
         } else {
             let within_old = |(token, (line, entry)): (TokenHash, (usize, Entry))| {
@@ -208,12 +220,11 @@ impl Tokens {
 /// Fails if the last line, which has `token` and no line break, may have lost a limit by being cut off.
 /// Many a whole file lacks that line break. So it is required only where other tokens have limits, as at a
 /// start, or where the file had limits and the line gives a new right.
-fn check_last(token: TokenHash, entries: &Entries, old: &Grants) -> Result<()> {
+fn check_last(token: TokenHash, entries: &Entries, old: &Grants, had_limits: bool) -> Result<()> {
     let (line, entry) = &entries[&token];
     let kept = old.get(&token).and_then(|grant| grant.restrict(entry.clone()));
     let mut others = entries.iter().filter(|(other, _)| **other != token);
     let has_limits = others.any(|(_, (_, it))| it.scope.is_limited());
-    let had_limits = old.values().any(|grant| grant.scope.is_limited());
     ensure!(
         !has_limits && (!had_limits || kept.as_ref() == Some(entry)),
         "line {line} has no line break, so it may have been cut off before a limit; end it with one"
@@ -242,7 +253,7 @@ mod tests {
     use super::*;
 
     fn tokens(text: &str) -> Tokens {
-        let tokens = Tokens { file: PathBuf::new(), is_exposed: false, grants: RwLock::default() };
+        let tokens = Tokens::without_grants(Path::new(""), false);
         tokens.apply(text).unwrap();
         tokens
     }
@@ -285,6 +296,17 @@ mod tests {
             for (token, grant) in tokens.grants.read().iter() {
                 assert!(before.get(token).is_some_and(|it| it.includes(grant)), "{text:?}");
             }
+        }
+    }
+
+    #[test]
+    fn a_file_that_was_cut_off_stays_bad_once_it_has_revoked_the_last_limited_token() {
+        let tokens = tokens("admin root\nwrite old prefix=acme/\n");
+        // The first fails since there is no such file.
+        assert!(tokens.reload().is_err());
+        for _ in 0..2 {
+            assert!(tokens.apply("admin root\nwrite new name=acme").is_err());
+            assert!(tokens.find(b"new").is_none());
         }
     }
 
