@@ -13,7 +13,7 @@ The same mistake was in the reading of files, which never asked a late place for
 - `snapshot create` no longer waits for the check after each absence. It collects those, as `verify` did, and reads again if one fails.
 - `verify` still leaves a late place out, and names it as unchecked. If it then finds a problem, it runs again and waits.
 
-A place that is slow only for the command has newer tides each time that it answers, so a walk that waited at each free slot would not end. One listing of all three places now says up to which slot it must wait.
+A walk that waited at each free slot [would not end](commands_never_end_beside_a_slightly_slow_bucket.md), so a listing says up to which slot it must wait.
 
 A first version kept the request to the last place unpolled while it sent another. The second then waited for the first one's check of identity. `an_export_does_not_wait_for_the_places_of_a_move_that_has_ended` caught that.
 

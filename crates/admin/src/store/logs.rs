@@ -3,15 +3,14 @@
 use std::sync::Arc;
 
 use futures::StreamExt;
-use futures::future::{ready, try_join};
+use futures::future::ready;
 use futures::stream::{self, BoxStream};
 use tidemark_bucket::format::{Entry, Manifest, Seal, Segment, Slot, Tide, TideId, may_be_seal};
-use tidemark_bucket::{Error, Nonce, ObjectKey, Prefix, Result};
+use tidemark_bucket::{Error, Nonce, ObjectKey, Result};
 use tidemark_crdt::{Position, Seq, TideNo};
 use tidemark_log::{Carried, Witness, carried_by, or_carried};
-use tidemark_places::{Kind, Place};
-use tokio::sync::OnceCell;
 
+use super::end::End;
 use super::{Holding, Store};
 
 const READ_CONCURRENCY: usize = 32;
@@ -41,47 +40,7 @@ impl Chain {
     }
 }
 
-/// Finds the end of the tides beside a late place. That may have newer tides whenever it answers, so a
-/// reader that waited for it at each free slot would never end. One listing says which slots to wait for.
-struct LatePlace {
-    without_it: Store,
-    /// No later slot was filled in any place when the reading began.
-    last_listed: OnceCell<TideNo>,
-}
-
-impl LatePlace {
-    fn new(without_it: Store) -> Self {
-        Self { without_it, last_listed: OnceCell::new() }
-    }
-
-    async fn read_tide(&self, store: &Store, id: TideId) -> Result<Option<Tide>> {
-        let last_listed = || async { store.last_listed_tide().await.unwrap_or(TideNo::MAX) };
-        match self.without_it.read_tide(id, id.key()).await {
-            Ok(Some(tide)) => Ok(Some(tide)),
-            Ok(None) if id.tide > *self.last_listed.get_or_init(last_listed).await => Ok(None),
-            _ => store.read_tide(id, id.key()).await,
-        }
-    }
-}
-
 impl Store {
-    /// The last slot of any term that any place has filled, if they can all be listed.
-    async fn last_listed_tide(&self) -> Option<TideNo> {
-        let list = |place: Place| async move {
-            let list = |folder| place.bucket().list(folder, usize::MAX);
-            let (slots, twins) = try_join(list(Prefix::Tides), list(Prefix::Copies)).await?;
-            let tides = slots.into_iter().chain(twins).filter_map(|it| match it.key.original() {
-                ObjectKey::Tide(_, tide) => Some(tide),
-                _ => None,
-            });
-            Ok(tides.max().unwrap_or(0))
-        };
-        let quorum = self.quorum().filter(|_| !self.is_across_move())?;
-        let answers = self.ask(quorum, Kind::List, list).await.ok()?;
-        let is_complete = answers.len() == quorum.places().len();
-        answers.into_iter().map(|(_, last)| last).max().filter(|_| is_complete)
-    }
-
     /// What `seal` shows in this `slot` of a replica's log. In a quorum, the slots before it may have
     /// been read in the only place that had them (rule Q4).
     pub(crate) fn witness_of(&self, seal: Seal, slot: Seq) -> Witness {
@@ -126,21 +85,20 @@ impl Store {
             return tidemark_log::slots_from(self.home(), first, terms).boxed();
         };
         let mut streams = Vec::new();
-        let late = self.without_late_place(Kind::TideRead).map(LatePlace::new).map(Arc::new);
+        let end = Arc::new(End::new(self, first.tide));
         for term in manifest.terms.list.iter().skip_while(|it| it.id != first.term) {
             if term.id != first.term {
                 streams.push(stream::iter([Ok(Slot::Sealed(Seal { successor: term.id }))]).boxed());
             }
             let settled = chain.last_settled(term.id);
             let last = if manifest.terms.last() == Some(term) { TideNo::MAX } else { settled };
-            let (store, id, late) = (self.clone(), term.id, late.clone());
+            let (store, id, end) = (self.clone(), term.id, end.clone());
             let start = move |tide| {
-                let (reader, id, late) = (store.clone(), TideId { term: id, tide }, late.clone());
+                let (reader, id, end) = (store.clone(), TideId { term: id, tide }, end.clone());
                 store.env().spawn(async move {
-                    match late {
-                        _ if tide <= settled => Some(reader.read_settled(id).await),
-                        Some(late) => late.read_tide(&reader, id).await.transpose(),
-                        None => reader.read_tide(id, id.key()).await.transpose(),
+                    match tide <= settled {
+                        true => Some(reader.read_settled(id).await),
+                        false => end.read_tide(id).await.transpose(),
                     }
                 })
             };
@@ -170,7 +128,7 @@ impl Store {
         }
     }
 
-    async fn read_tide(&self, id: TideId, key: ObjectKey) -> Result<Option<Tide>> {
+    pub(super) async fn read_tide(&self, id: TideId, key: ObjectKey) -> Result<Option<Tide>> {
         Ok(match self.read(key, |bytes| Slot::decode(id.key(), bytes)).await? {
             Some(Slot::Filled(tide)) => Some(tide),
             Some(Slot::Sealed(_)) | None => None,

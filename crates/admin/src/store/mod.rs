@@ -7,11 +7,13 @@
 //! - `ask` sends a request to the places, and says when one may be left out.
 //! - `merge` says which place's answer stands for all. No I/O.
 //! - `logs` reads segments and tides, and says what ends a log.
+//! - `end` finds the end of a quorum's tides, although more keep coming.
 //! - `files` finds the copies of a snapshot file.
 //! - `moving` reads in both lists of places during a move, and begins again after one.
 //! - `retries` repeats a read that has failed.
 
 mod ask;
+mod end;
 mod files;
 mod logs;
 mod merge;

@@ -596,12 +596,15 @@ async fn an_export_of_a_busy_database_ends_although_its_link_to_a_place_is_slow(
     let (_compactor, replica) = (rig.compactor().await, rig.replica().await);
     let export = async {
         sleep(Duration::from_secs(3)).await;
-        let places = rig.connect_with_delay(1, 2400);
-        export_with(&places, &Options::default(), Arc::new(())).await.unwrap().0
+        let export = async |delay_ms| {
+            let places = rig.connect_with_delay(1, delay_ms);
+            export_with(&places, &Options::default(), Arc::new(())).await.unwrap().0
+        };
+        join_all([250, 500, 900, 2400].map(export)).await
     };
     tokio::select! {
         biased;
-        text = export => assert!(text.contains("busy0")),
+        texts = export => assert!(texts.iter().all(|it| it.contains("busy0"))),
         _ = join_all([0, 1, 2].map(|_| write_rows(&replica, "busy", 60))) => panic!("it never ends"),
     }
 }
