@@ -11,8 +11,8 @@
 **Cost.** If the row has a write after the read's tide, the replica fetches that tide, and perhaps a few more tides and segments.
 
 **Left.** A program that sends a bare number, after a read that was not strong, is still refused, and must read again.
-A test of this fix found three more gaps. The tides were fetched one after another, which took 3 to 4 s in Sydney, and 16 are now fetched at once. The other two are open.
+A test of this fix found three more gaps. The tides were fetched one after another, which took 3 to 4 s in Sydney, and 16 are now fetched at once. One is still open.
 The shown segments are swept within seconds, and not after `keep`, so the test is false from then on: `stops/unchanged_since_fails_once_the_shown_segment_is_swept.py`. The origins in the delta could stand in for them, except for counters.
-Later increments that add up to 0, in the same tide as a shown one, leave the delta equal. The test then holds, and the row has the value that was read.
+The third was [increments that cancel](unchanged_since_misses_increments_that_cancel.md).
 
 **Found by** an independent test.

@@ -12,7 +12,8 @@ use parking_lot::Mutex;
 use tidemark_bucket::format::{Slot, Tide};
 use tidemark_bucket::sst::KeyHash;
 use tidemark_crdt::{
-    Condition, ElementRange, Past, Position, Row, RowKey, Span, TideNo, VersionVector, gather_rows,
+    Change, Condition, ElementRange, LogId, Past, Position, Row, RowKey, Seq, Span, TideNo,
+    VersionVector, Write, gather_rows,
 };
 use tidemark_log::read_segment_in;
 use tokio::time::Instant;
@@ -25,6 +26,7 @@ use crate::state::State;
 
 /// A far replica's write is in about the tenth tide after the last that it had applied.
 const TIDES_AT_ONCE: usize = 16;
+const LOGS_AT_ONCE: usize = 32;
 
 /// Why the condition `index` cannot be judged yet.
 #[derive(Clone, Copy)]
@@ -188,7 +190,8 @@ async fn is_refuted(
 /// `None` if they have any other write to `row`, or are not kept.
 ///
 /// A tide has only the sum of a counter's increments, and not their logs. So its delta of the row is
-/// compared with the one that the shown segments give alone.
+/// compared with the one that the shown segments give alone. Increments that cancel show only in their
+/// segments.
 async fn pass_shown_writes(
     shared: &Shared,
     row: &RowKey,
@@ -221,6 +224,8 @@ async fn pass_shown_writes(
             });
             if gather_rows(tide.header.tide, ops.collect(), drop).next().map(|it| it.1)
                 != Some(delta)
+                || writes.iter().any(|write| increments(write, row))
+                    && has_other_increments(shared, row, shown, [&last, &tide]).await?
             {
                 return Ok(None);
             }
@@ -232,6 +237,39 @@ async fn pass_shown_writes(
         false => Progress::Holds,
     };
     Ok(Some(progress(last.header.tide)))
+}
+
+fn increments(write: &Write, row: &RowKey) -> bool {
+    write.effective_ops().any(|op| op.row == *row && matches!(op.change, Change::Incr { .. }))
+}
+
+/// Whether `tide` may have increments of `row` that add up to 0, besides those up to the segment `shown`.
+async fn has_other_increments(
+    shared: &Shared,
+    row: &RowKey,
+    shown: Position,
+    [before, tide]: [&Tide; 2],
+) -> tidemark_bucket::Result<bool> {
+    // One proposal alone would show in the sum, had the tide accepted it. So it counts half.
+    const CERTAIN: usize = 2;
+    let count_in = |(log, included): (LogId, Seq)| async move {
+        let included = if log == shown.log { included.max(shown.seq) } else { included };
+        // A vector does not say where a retired log ended.
+        let (last, mut count) = (tide.header.vector.logs.get(&log), 0);
+        for seq in included + 1..=last.copied().unwrap_or(Seq::MAX) {
+            let slot = read_segment_in(&shared.places, Position { log, seq }).await?;
+            let Some(Slot::Filled(segment)) = slot else {
+                return tidemark_bucket::Result::Ok(if last.is_some() { CERTAIN } else { count });
+            };
+            let writes = segment.writes.iter().filter(|write| increments(write, row));
+            count += writes.map(|it| if it.is_proposal() { 1 } else { CERTAIN }).sum::<usize>();
+        }
+        Ok(count)
+    };
+    let logs = Vec::from_iter(before.header.vector.logs.iter().map(|(&log, &seq)| (log, seq)));
+    let counts = stream::iter(logs).map(count_in).buffer_unordered(LOGS_AT_ONCE);
+    let counts: tidemark_bucket::Result<Vec<usize>> = counts.try_collect().await;
+    Ok(counts?.iter().sum::<usize>() >= CERTAIN)
 }
 
 fn delta_of(tide: &Tide, row: &RowKey) -> tidemark_bucket::Result<Option<Row>> {

@@ -1,11 +1,8 @@
-"""X15, X4: `unchanged_since` is true although two saved writes came after the read.
+"""X15, X4: `unchanged_since` is false after two saved writes whose increments cancel.
 
 A read shows an increment before a tide has it. Two others then sell 5 and return 5, and all three
 land in one tide (the gatherer is paused for under a second). A delete with `unchanged_since` of the
-read's version is saved. The row has the value that was read, so the harm is small.
-
-Cause: `pass_shown_writes` in crates/replica/src/rows/since.rs compares the tide's delta with that
-of the shown segments, and a delta has only the sum of the increments.
+read's version is refused, although the row has the value that was read.
 
 CONTROL=1 lets a tide take the first increment before the other two.
 """
