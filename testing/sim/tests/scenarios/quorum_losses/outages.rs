@@ -70,32 +70,47 @@ fn a_takeover_adopts_the_tides_that_only_a_slow_place_has() {
     }
 }
 
-/// Sydney's replica resumes after a pause, and both places that answer it in time lack its next tides.
+/// Sydney's replica starts or resumes, and both places that answer it in time lack its next tides.
 #[test]
 fn tides_that_only_a_slow_place_has_do_not_lower_the_age_of_answers() {
-    run_scenario(quorum_tides::quorum(), async |world| {
-        settle(world).await?;
-        let [us_east, _, sydney] = regions(world);
-        let _writing = fill_tides(world, us_east);
-        world.bucket(London).link().cut_off(Cut::BLACK_HOLE);
-        sleep(secs(5)).await;
-        let backup = world.bucket(Sydney).back_up();
-        sydney.pause();
-        sleep(secs(1)).await;
-        world.compactors.iter().for_each(Node::restart);
-        world.bucket(Sydney).roll_back(&backup);
-        world.bucket(London).link().reconnect();
-        sydney.link_to(UsEast).delay_answers(millis(1_500), |_| true);
-        sleep(secs(4)).await;
-        sydney.resume();
-        for _ in 0..1_000 {
+    for restarts in [true, false] {
+        run_scenario(quorum_tides::quorum(), async |world| {
+            settle(world).await?;
+            let [us_east, _, sydney] = regions(world);
+            let _writing = fill_tides(world, us_east);
+            world.bucket(London).link().cut_off(Cut::BLACK_HOLE);
+            sleep(secs(4)).await;
+            let backup = world.bucket(Sydney).back_up();
+            sydney.pause();
+            sleep(secs(1)).await;
+            world.compactors.iter().for_each(Node::kill);
+            world.bucket(Sydney).roll_back(&backup);
+            world.bucket(London).link().reconnect();
+            world.bucket(UsEast).link().delay_answers(millis(1_500), |_| true);
+            if restarts {
+                sydney.restart()
+            } else {
+                sydney.resume()
+            }
+            let recovery = async {
+                sleep(secs(8)).await;
+                world.heal();
+                sleep(secs(15)).await;
+            };
             // The oracle checks the age of each answer.
-            world.client().read(sydney, vec![key("a")], Pull::None).await.ok();
-            sleep(millis(20)).await;
-        }
-        world.heal();
-        Ok(())
-    });
+            let reading = async {
+                loop {
+                    world.client().read(sydney, vec![key("a")], Pull::None).await.ok();
+                    sleep(millis(20)).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                () = recovery => Ok(()),
+                never = reading => never,
+            }
+        });
+    }
 }
 
 /// US-East is rolled back by 7 s that follow a `fault`, and the other holder of a write is then down.
