@@ -214,10 +214,15 @@ impl Places {
         self.deciding_places().any(Bucket::is_queueing)
     }
 
-    /// Whether the home's [answers are late](Bucket::are_answers_late), or those of two places of a quorum.
-    pub fn are_answers_late(&self) -> bool {
-        let late = self.deciding_places().filter(|it| it.are_answers_late()).count();
-        2 * late > self.deciding_places().count()
+    /// Whether the home [is short](Bucket::is_short), or two places of a quorum are.
+    pub fn is_short(&self) -> bool {
+        self.quorum().map_or_else(|| self.home().is_short(), Quorum::is_short)
+    }
+
+    /// Whether the home [is slow](Bucket::is_slow) for this process. In a quorum that is its own place, in
+    /// which a delay shows soonest, or else both others.
+    pub fn is_slow(&self) -> bool {
+        self.home().is_slow() || self.deciding_places().filter(|it| it.is_slow()).count() > 1
     }
 
     /// The [gap](Bucket::queue_gap) that the home needs, or two places of a quorum.

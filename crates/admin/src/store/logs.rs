@@ -10,6 +10,7 @@ use tidemark_bucket::{Error, Nonce, ObjectKey, Result};
 use tidemark_crdt::{Position, Seq, TideNo};
 use tidemark_log::{Carried, Witness, carried_by, or_carried};
 
+use super::end::End;
 use super::{Holding, Store};
 
 const READ_CONCURRENCY: usize = 32;
@@ -84,19 +85,20 @@ impl Store {
             return tidemark_log::slots_from(self.home(), first, terms).boxed();
         };
         let mut streams = Vec::new();
+        let end = Arc::new(End::new(self, first.tide));
         for term in manifest.terms.list.iter().skip_while(|it| it.id != first.term) {
             if term.id != first.term {
                 streams.push(stream::iter([Ok(Slot::Sealed(Seal { successor: term.id }))]).boxed());
             }
             let settled = chain.last_settled(term.id);
             let last = if manifest.terms.last() == Some(term) { TideNo::MAX } else { settled };
-            let (store, id) = (self.clone(), term.id);
+            let (store, id, end) = (self.clone(), term.id, end.clone());
             let start = move |tide| {
-                let (reader, id) = (store.clone(), TideId { term: id, tide });
+                let (reader, id, end) = (store.clone(), TideId { term: id, tide }, end.clone());
                 store.env().spawn(async move {
                     match tide <= settled {
                         true => Some(reader.read_settled(id).await),
-                        false => reader.read_tide(id, id.key()).await.transpose(),
+                        false => end.read_tide(id).await.transpose(),
                     }
                 })
             };
@@ -126,7 +128,7 @@ impl Store {
         }
     }
 
-    async fn read_tide(&self, id: TideId, key: ObjectKey) -> Result<Option<Tide>> {
+    pub(super) async fn read_tide(&self, id: TideId, key: ObjectKey) -> Result<Option<Tide>> {
         Ok(match self.read(key, |bytes| Slot::decode(id.key(), bytes)).await? {
             Some(Slot::Filled(tide)) => Some(tide),
             Some(Slot::Sealed(_)) | None => None,

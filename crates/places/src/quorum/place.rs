@@ -9,7 +9,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
+use tidemark_bucket::timing::LATE_MARGIN;
 use tidemark_bucket::{Bucket, ObjectKey, Pressure};
 use tokio::time::Instant;
 
@@ -177,6 +179,11 @@ impl Place {
         measured.map_or(UNKNOWN_DISTANCE, |it| it.min(MAX_DISTANCE))
     }
 
+    /// A small request to the place is late once it has taken this long.
+    pub fn late_after(&self) -> Duration {
+        self.distance() + LATE_MARGIN
+    }
+
     /// Whether the place is silent for this `kind` of request. It is for every kind if it has
     /// answered nothing since a GET that failed, so that a dead place is waited for only once.
     pub fn is_silent(&self, kind: Kind) -> bool {
@@ -187,6 +194,11 @@ impl Place {
         self.view.is_unsound()
             || failure(kind).is_some()
             || Kind::GETS.into_iter().filter_map(failure).any(|it| last_answer() < Some(it.sent))
+    }
+
+    /// Whether a decision may do without the place's answer to this `kind` of request (rules Q2c and Q2d).
+    pub fn is_down(&self, kind: Kind) -> bool {
+        self.view.is_unsound() || self.outages().until_down(kind).now_or_never().is_some()
     }
 
     /// Notes an answer that came late, and before it was overdue. The place stays silent.
@@ -202,7 +214,7 @@ impl Place {
     /// shortage.
     pub(super) fn is_only_late(&self, kind: Kind) -> bool {
         let last_write = self.bucket.last_write();
-        let is_short = self.is_throttling() || self.bucket.is_queueing();
+        let is_short = self.is_throttling() || self.bucket.meets_queue();
         let state = &self.shared.kinds.lock()[kind as usize];
         state.failure.is_some_and(|it| last_write > Some(it.sent))
             && Arc::strong_count(&state.in_flight) <= MAX_LATE_IN_FLIGHT

@@ -37,7 +37,7 @@ impl TokenBucket {
 
 const BASE_CAPACITY: f64 = 32.0;
 const BASE_PER_SECOND: f64 = 8.0;
-/// Enough to replace the connections that the store closes after 100 requests.
+/// Enough to replace the connections that are retired before the store's limit of 100 requests.
 const BASE_PER_ANSWER: f64 = 0.02;
 /// Enough for a gatherer that takes over 1,500 logs. A smaller fleet uses less of it, because the
 /// gatherer limits its probes in flight by the number of logs.
@@ -72,8 +72,9 @@ impl ConnectionBudget {
         }
     }
 
-    pub fn answered(&mut self) {
-        self.base.add(BASE_PER_ANSWER);
+    /// Notes an answer. If that `is_last` on its connection, as a 503 may be, a new one adds no load.
+    pub fn answered(&mut self, is_last: bool) {
+        self.base.add(if is_last { 1.0 } else { BASE_PER_ANSWER });
     }
 
     pub fn take(&mut self, store: &StoreEstimates) -> bool {
@@ -83,5 +84,26 @@ impl ConnectionBudget {
             return self.probes.take();
         }
         (store.is_healthy() && self.burst.take()) || self.base.take()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use http::StatusCode;
+
+    use super::*;
+
+    #[test]
+    fn a_store_that_throttles_gets_a_new_connection_for_each_that_it_closes() {
+        let (mut budget, mut store) = (ConnectionBudget::new(), StoreEstimates::new());
+        (0..10).for_each(|_| store.answered(StatusCode::SERVICE_UNAVAILABLE, 1, true));
+        while budget.take(&store) {}
+        for (is_last, opened) in [(true, 100), (false, 2)] {
+            let is_opened = |_: &u32| {
+                budget.answered(is_last);
+                budget.take(&store)
+            };
+            assert_eq!((0..100).filter(is_opened).count(), opened);
+        }
     }
 }
