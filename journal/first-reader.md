@@ -1,6 +1,6 @@
 # The way to the first reader
 
-**The gatherer probed for segments about 20 ms later than it was meant to, and a tide took 15 ms from its tick to its PUTs.** Four changes take 36 ms off the visible p99 of one bucket on virtual time, and about 20 off that of a quorum in which all write.
+**The gatherer probed for segments about 20 ms later than it was meant to, and a tide took 15 ms from its tick to its PUTs.** Three of these changes take 36 ms off the visible p99 of one bucket on virtual time, and about 20 off that of a quorum in which all write.
 A pool gains little. Its target needs more races, and one bucket's a change of the protocol.
 
 ## The problem
@@ -67,7 +67,14 @@ The experiment assumes 11 ms. A real gatherer with 2,070 keyed writes in a tide,
 
 The tide needs neither note unless it has a proposal, so both now run beside the encoding. The receipts are encoded on a second thread.
 
-ENCODE
+| From the tick, p50 / p90 in ms, in runs of 8 s | Until the encoding begins | Until the bytes are ready |
+|---|---|---|
+| Before | 4.2 / 9.0, 5.5 / 10.1 | 15.0 / 24.3, 16.4 / 23.0 |
+| The notes beside the encoding | 2.0 / 2.6, 2.5 / 4.5, 2.0 / 2.6 | 10.9 / 16.3, 18.0 / 27.5, 13.1 / 21.4 |
+| **And the receipts** | 1.5 / 2.1, 1.9 / 2.5 | **11.4 / 14.3, 11.6 / 14.3** |
+
+The host was busy. Four more runs fell in a minute in which it was overloaded: 35 ms at the median before, 16 with the notes moved, and 19 and 16 with both changes.
+So the notes gain about 3 ms. The receipts' gain of 1 to 2 ms is within the noise. Virtual time shows neither.
 
 ### A HEAD for the copy
 
