@@ -10,7 +10,9 @@ use bytes::Bytes;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_bucket::format::{Entry, History, Manifest, PlaceInfo, PlaceList, Retention, Seal};
-use tidemark_bucket::format::{MirrorManifest, Tide, TideHeader, TideId, invariants};
+use tidemark_bucket::format::{
+    MirrorManifest, REPAIR_GATHERER, Tide, TideHeader, TideId, invariants,
+};
 use tidemark_bucket::{Bucket, Nonce, ObjectKey, Prefix, Versioned};
 use tidemark_places::{ANSWER_TIMEOUT, Places, Root};
 use tokio::time::timeout;
@@ -195,17 +197,26 @@ async fn read_tide(holders: &[(&Bucket, ObjectKey)], id: TideId) -> Result<Optio
 
 /// The tides that follow `base` without a gap, and that a later header shows to have counted. Any
 /// other may have lost its slot at home to a seal, and may hold a write that was never saved.
+///
+/// The mirrors keep the tides that `repair` has given up. So of two chains, this takes the repair's, or else
+/// the one that was in use last.
 fn proven_tides(base: &TideHeader, found: &[EarlyTide]) -> Vec<EarlyTide> {
-    let is_proven = |tide: &TideHeader| {
-        let proves =
-            |later: &TideHeader| later.acknowledged >= tide.tide && later.descends_from(tide.id());
-        found.iter().any(|(later, _)| proves(later))
+    let proofs = |id: TideId| {
+        let headers = found.iter().map(|(later, _)| later);
+        headers.filter(move |later| later.acknowledged >= id.tide && later.descends_from(id))
+    };
+    let rank = |tide: &TideHeader| {
+        let last_used = proofs(tide.id()).map(|it| it.clocks.store.time_s).max();
+        (&*tide.gatherer.name == REPAIR_GATHERER, last_used)
     };
     let (mut last, mut chain) = (base, Vec::new());
-    for (tide, bytes) in found {
-        let follows =
-            tide.tide == last.tide + 1 && invariants::check_succession(last, tide).is_ok();
-        if follows && is_proven(tide) {
+    for rivals in found.chunk_by(|(one, _), (other, _)| one.tide == other.tide) {
+        let proven = rivals.iter().filter(|(tide, _)| {
+            tide.tide == last.tide + 1
+                && invariants::check_succession(last, tide).is_ok()
+                && proofs(tide.id()).next().is_some()
+        });
+        if let Some((tide, bytes)) = proven.max_by(|one, other| rank(&one.0).cmp(&rank(&other.0))) {
             chain.push((tide.clone(), bytes.clone()));
             last = tide;
         }
@@ -227,6 +238,8 @@ fn slots_of(base: &TideHeader, tides: Vec<EarlyTide>) -> impl Iterator<Item = (O
 
 #[cfg(test)]
 mod tests {
+    use tidemark_bucket::format::{GathererInfo, Role};
+
     use super::*;
 
     #[test]
@@ -249,5 +262,13 @@ mod tests {
         assert_eq!(taken(&[&second, &beaten, &successor]), [(1, 2)]);
         assert_eq!(taken(&[&second, &beaten, &successor, &last]), [(1, 2), (2, 3)]);
         assert_eq!(taken(&[&beaten, &successor, &last]), []);
+
+        // A repair has given up `second`, which `given_up` acknowledges.
+        let given_up = next(&second, 2);
+        let repaired =
+            base.succeeded_by(Nonce(3), GathererInfo::new(Role::Compactor, REPAIR_GATHERER));
+        let later = next(&repaired, 2);
+        assert_eq!(taken(&[&second, &repaired, &given_up, &later]), [(3, 2)]);
+        assert_eq!(taken(&[&repaired, &second, &later, &given_up]), [(3, 2)]);
     }
 }
