@@ -8,6 +8,6 @@
 
 **Fix.** Only the mirror's own requests use that time up, and each page of a long listing renews it.
 
-**Test.** `a_far_mirror_with_many_tides_is_not_taken_for_silent` in `admin`.
+**Test.** `a_far_mirror_with_many_tides_is_not_taken_for_silent` in `admin`. It replaces the script `many_tides_in_a_mirror_stop_every_start`, which took minutes.
 
 **Cost.** Each start still takes a round trip for every 1,000 tides in the mirror, and is no longer cut short.
