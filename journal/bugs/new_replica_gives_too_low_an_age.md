@@ -14,6 +14,8 @@ So it believed that a slot had been free 16 s after its tide was stored. The bou
 | Wait for the slow place | While nobody writes, one slow bucket would make every answer stale, and so would the first 2.5 s of each outage. |
 | Withdraw an absence when the slow place shows the tide | A place whose requests are delayed shows nearly every tide, and most probes do not ask a silent place. |
 
+A first version saw a tide's holders only in probes of several places, and dropped an absence that came before the tide ahead of it. Idle replicas beside a silent place were then stale, which two scenarios caught.
+
 **Tests.** `tides_that_only_a_slow_place_has_do_not_lower_the_age_of_answers`, and `an_absence_without_a_slow_place_lapses_with_the_next_tide_unless_it_is_upheld` in `log`. Seed 8 is an ordinary seed again.
 
 **Cost.** No request. A reader that starts beside a silent place confirms its first time only with the next tide, or once that place is down. So `status` can take up to 2.5 s longer.

@@ -53,7 +53,7 @@ pub(super) struct Absences {
 
 #[derive(Default)]
 struct Recent {
-    /// The places that have shown each tide in its slot.
+    /// The places that have shown each tide.
     holders: BTreeMap<TideNo, Subset>,
     /// The absences that have left a slow place out, each with the two places that have answered.
     unproven: VecDeque<(Absence, Subset)>,
@@ -70,25 +70,28 @@ impl Absences {
         Self { quorum, sender, recent: Arc::default() }
     }
 
-    /// Notes which places have shown `tide`, and passes on the absences that this upholds.
-    fn note_holders(&self, tide: TideNo, answers: &Answers<Answer>) {
-        let holding = answers.iter().filter(|(_, it)| matches!(it.held, Held::Tide(_)));
-        let new = Subset::from_iter(holding.map(|(index, _)| index));
-        if new == Subset::default() {
+    /// Notes what some places have shown of `tide` and its twin, and passes on the absences that waited for that.
+    pub fn note_holders(&self, tide: TideNo, answers: &[(usize, [Held; 2])]) {
+        let has_tide = |held: &[Held; 2]| held.iter().any(|it| matches!(it, Held::Tide(_)));
+        let new = Subset::from_iter(answers.iter().filter(|it| has_tide(&it.1)).map(|it| it.0));
+        let recent = &mut *self.recent.lock();
+        let before = recent.holders.get(&tide).copied().unwrap_or_default();
+        let holders = before.union(new);
+        if holders == before {
             return;
         }
-        let recent = &mut *self.recent.lock();
-        let holders = recent.holders.entry(tide).or_default();
-        *holders = holders.union(new);
-        let holders = *holders;
+        recent.holders.insert(tide, holders);
         if recent.holders.len() > MAX_RECENT_SLOTS {
             recent.holders.pop_first();
         }
         recent.unproven.retain(|&(absence, heard)| {
-            let is_upheld = absence.slot.tide == tide && holders.union(heard) == holders;
+            let have_got_it = holders.union(heard) == holders && before.union(heard) != before;
+            let is_upheld = have_got_it && absence.slot.tide == tide;
             if is_upheld {
                 let upheld = Absence { is_extra: false, basis: Basis::Upheld, ..absence };
                 self.sender.try_send(upheld).ok();
+            } else if have_got_it && absence.slot.tide == tide + 1 {
+                self.sender.try_send(Absence { basis: Basis::Pair, ..absence }).ok();
             }
             !is_upheld
         });
@@ -113,7 +116,6 @@ impl Absences {
     /// Judges a probe by its `answers`, once the `rest` of them has come.
     pub fn await_rest(&self, probed: Probed, answers: &Answers<Answer>, rest: Rest<Answer>) {
         let Probed { slot, sent, extent } = probed;
-        self.note_holders(slot.tide, answers);
         let mut held = Vec::from_iter(answers.iter().flat_map(|(_, it)| it.both()));
         let (this, heard, unheard) = (self.clone(), answers.heard(), answers.unheard());
         rest.finish(move |further| {

@@ -189,6 +189,7 @@ impl QuorumTides {
     }
 
     fn record(&self, tide: TideNo, answers: &[(usize, [Held; 2])], sent: Instant) {
+        self.absences.note_holders(tide, answers);
         let mut sightings = self.sightings.lock();
         sightings.record(tide, answers, sent, Instant::now());
         sightings.date(tide, |index| self.quorum.places()[index].now());
