@@ -90,9 +90,7 @@ fn no_snapshot_is_made_twice_beside_a_slow_place() {
     check_each(0..60, |seed| simulate(seed, plan.clone(), Level::INFO, scenario));
 }
 
-/// Still open. Each swap waits twice for a check of the far place.
 #[test]
-#[should_panic(expected = "snapshot create took")]
 fn a_snapshot_is_made_within_16_s_beside_a_destroyed_place() {
     let scenario = async |world: &World| {
         let took = time_to_create_a_snapshot(world, false, true).await?;
