@@ -1,17 +1,21 @@
 //! Reading snapshot files in the process's own region (rule M3 in `docs/protocol.md`).
 //!
 //! This is a hedged request across places. The mirror is asked first. The home is asked too if the
-//! mirror fails, or has not answered by the time that the home would have. Only bytes that pass their
+//! mirror fails, or has not answered by the time that the home would have. The latter takes a token
+//! from the home's budget for repeats, unless the mirror is silent. Only bytes that pass their
 //! checksums are taken from a mirror: every error that a reader sees is the home's.
 
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{join_all, select_ok};
 use tidemark_bucket::sst::{Sst, SstStore};
+use tidemark_bucket::timing::REPEAT_POLL_INTERVAL;
 use tidemark_bucket::{Bucket, DownloadWatch, Error, FileName, ObjectKey, Priority, Result};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -198,12 +202,26 @@ impl Places {
         };
         let timely = (reason != Fallback::Slow).then_some(sent);
         let judge = |result| self.judge(mirror, file, timely, result);
-        let mut far = far(reason);
+        let has_failed = AtomicBool::new(false);
+        let mut far = Box::pin(async {
+            let is_free = || {
+                timely.is_some()
+                    || has_failed.load(Relaxed)
+                    || mirror.health.lock().silence.is_silent()
+            };
+            while !is_free() && !self.home().try_repeat(Priority::ColdRead) {
+                sleep(REPEAT_POLL_INTERVAL).await;
+            }
+            far(reason).await
+        });
         tokio::select! {
             biased;
             result = &mut near => match judge(result) {
                 Ok(found) => Ok(found),
-                Err(_) => far.await,
+                Err(_) => {
+                    has_failed.store(true, Relaxed);
+                    far.await
+                }
             },
             result = &mut far => match result {
                 Err(error @ Error::Unreachable(_)) => judge(near.await).or(Err(error)),

@@ -10,10 +10,11 @@
 //! - `hedge` sends the attempts of a request, and `class` says what kind of request it is.
 //! - `upload` and `download` hedge large bodies, by their progress.
 //! - `race` stores a busy fleet's tides with several PUTs at once.
-//! - `monitor` measures latencies and limits hedges, and `throttling` reacts to 503s.
+//! - `monitor` measures latencies, and `throttling` reacts to 503s. Both use a `decaying_count`.
 //! - `queueing` notices a store that is overloaded and sends no 503s.
+//! - `shortage` makes one signal of those, and `repeats` is the budget of all requests that repeat another.
 //! - `busy_key` waits for a store that limits the writes to one key.
-//! - `priority` says which requests give way while the store throttles.
+//! - `priority` says which requests give way in a shortage.
 //! - `connect` builds the store at an `address`, from the environment's `variables`, with
 //!   `credentials`, a `signer` and the connection `pool`. `counters` has the metrics.
 //! - `express` has the sessions of S3 Express One Zone.
@@ -36,6 +37,7 @@ mod credentials;
 mod damage;
 mod database;
 mod date;
+mod decaying_count;
 mod direct;
 mod download;
 mod express;
@@ -56,8 +58,10 @@ mod queueing;
 mod race;
 mod read;
 mod repeated_date;
+mod repeats;
 mod scratch;
 mod shared_body;
+mod shortage;
 mod signer;
 mod throttling;
 mod twins;
@@ -137,6 +141,8 @@ pub struct Bucket {
     register: Option<Arc<dyn Register>>,
     /// See [`Bucket::expecting`].
     identity: Option<Arc<dyn Identity>>,
+    /// See [`Bucket::as_author`].
+    is_author: bool,
 }
 
 struct Shared {
@@ -227,7 +233,14 @@ impl Bucket {
 
     fn from_shared(shared: Shared) -> Self {
         let (database, patience) = (Arc::default(), Patience::Usual);
-        Self { shared: Arc::new(shared), database, patience, register: None, identity: None }
+        Self {
+            shared: Arc::new(shared),
+            database,
+            patience,
+            register: None,
+            identity: None,
+            is_author: false,
+        }
     }
 
     /// Makes this client retry a throttled request for minutes. A server fails quickly to shed
@@ -397,9 +410,10 @@ impl Bucket {
         self.min_rtt() < race::MAX_POLLING_RTT
     }
 
-    /// Whether a noticeable share of recent answers came much later than usual.
+    /// Whether a noticeable share of recent answers came much later than usual, in a store that is not short.
     pub fn is_erratic(&self) -> bool {
-        self.shared.sender.monitor().is_erratic()
+        let is_erratic = self.shared.sender.monitor().is_erratic();
+        is_erratic && self.has_room()
     }
 
     /// Whether the store has just throttled any of this process's reads.
