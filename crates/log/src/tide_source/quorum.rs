@@ -85,7 +85,7 @@ impl QuorumTides {
         detours: Arc<[Detour]>,
         absences: mpsc::Sender<Absence>,
     ) -> Self {
-        let absences = Absences { quorum: quorum.clone(), sender: absences };
+        let absences = Absences::new(quorum.clone(), absences);
         Self {
             quorum,
             term,
