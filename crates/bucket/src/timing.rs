@@ -48,6 +48,8 @@ pub const HEARTBEAT_TIDE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// An answer is *late* once it has taken this much longer than is usual.
 pub const LATE_MARGIN: Duration = Duration::from_millis(300);
+/// A place of a quorum that answers each request within this time is only slow, and every decision waits for it.
+pub const DOWN_AFTER: Duration = Duration::from_millis(2500);
 /// A late request that has been refused a repeat asks again this often.
 pub const REPEAT_POLL_INTERVAL: Duration = Duration::from_millis(50);
 

@@ -41,15 +41,9 @@ tokio::task_local! {
     static WATCHED: DownloadWatch;
 }
 
-/// Counts the bytes that some downloads receive, and notes the steps of their requests. Clones share both.
+/// Counts the bytes that some downloads receive. Clones share the count.
 #[derive(Clone, Default)]
-pub struct DownloadWatch(Arc<Watched>);
-
-#[derive(Default)]
-struct Watched {
-    received: AtomicU64,
-    last_step: Mutex<Option<Instant>>,
-}
+pub struct DownloadWatch(Arc<AtomicU64>);
 
 impl DownloadWatch {
     /// Runs `downloads`, and counts their bytes.
@@ -59,22 +53,12 @@ impl DownloadWatch {
 
     /// Counts `bytes` for the watch that the caller runs under, if any.
     pub(super) fn count(bytes: u64) {
-        WATCHED.try_with(|watch| watch.0.received.fetch_add(bytes, Relaxed)).ok();
-    }
-
-    /// Notes that a request begins or has been answered, for the watch that the caller runs under, if any.
-    pub(super) fn note_step() {
-        WATCHED.try_with(|watch| *watch.0.last_step.lock() = Some(Instant::now())).ok();
-    }
-
-    /// When a request last began or was answered. Its retries and hedges do not count.
-    pub fn last_step(&self) -> Option<Instant> {
-        *self.0.last_step.lock()
+        WATCHED.try_with(|watch| watch.0.fetch_add(bytes, Relaxed)).ok();
     }
 
     /// The bytes that have come since the last call.
     pub fn take_received(&self) -> u64 {
-        self.0.received.swap(0, Relaxed)
+        self.0.swap(0, Relaxed)
     }
 }
 

@@ -17,11 +17,12 @@ use metrics::Counter;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use super::attempts::Attempts;
 use super::class::{Direction, RequestClass};
 use super::clock::{InvalidClock, while_clock_is_valid};
 use super::counters::{Counters, KindCounters};
 use super::credentials::CredentialFlags;
-use super::download::{DownloadWatch, Downloads};
+use super::download::Downloads;
 use super::monitor::Monitor;
 use super::upload::{is_moving, note_overdue};
 use crate::timing::REPEAT_POLL_INTERVAL;
@@ -82,6 +83,7 @@ pub(super) struct Sender {
     was_large_upload_slow: AtomicBool,
     /// Whether each PUT of a tide is sent twice at once. Every replica waits for it, and there are few.
     pub doubles_tides: AtomicBool,
+    pub attempts: Arc<Attempts>,
     pub downloads: Downloads,
     pub credentials: Arc<CredentialFlags>,
     retries_while_throttled: AtomicBool,
@@ -99,6 +101,7 @@ impl Sender {
             small_writes: Mutex::default(),
             was_large_upload_slow: false.into(),
             doubles_tides: false.into(),
+            attempts: Arc::default(),
             downloads: Downloads::default(),
             credentials: Arc::default(),
             retries_while_throttled: false.into(),
@@ -147,17 +150,14 @@ impl Sender {
         class: RequestClass,
         attempt: impl Fn() -> F,
     ) -> Result<T> {
-        DownloadWatch::note_step();
         let mut failures = 0;
         loop {
             self.count_requests(class, 1);
             failures += 1;
             let sent = Instant::now();
-            match attempt().await.inspect_err(|error| self.note_failure(class, error, sent)) {
-                Ok(done) => {
-                    DownloadWatch::note_step();
-                    return Ok(done);
-                }
+            let result = self.attempts.run(class, pin!(attempt())).await;
+            match result.inspect_err(|error| self.note_failure(class, error, sent)) {
+                Ok(done) => return Ok(done),
                 Err(error) => self.wait_to_retry(class, error, failures).await?,
             }
         }
@@ -214,15 +214,13 @@ impl Sender {
         size: usize,
         attempt: impl Fn() -> F,
     ) -> Option<Result<T>> {
-        DownloadWatch::note_step();
         let began = Instant::now();
         let attempt = &attempt;
         let timed = |is_hedge: bool| async move {
             let sent = Instant::now();
             self.count_requests(class, 1);
-            let result = self.upload(size, pin!(attempt())).await;
+            let result = self.attempts.run(class, pin!(self.upload(size, pin!(attempt())))).await;
             let answer = result.inspect_err(|error| self.note_failure(class, error, sent))?;
-            DownloadWatch::note_step();
             let mut monitor = self.monitor();
             if monitor.answered(class, size, [began, sent]) && is_hedge {
                 monitor.repeats(class.direction()).on_win();
@@ -289,7 +287,8 @@ impl Sender {
 
     /// Whether a request that was last sent at `sent` may be hedged now. If so, that is counted.
     pub fn take_hedge(&self, class: RequestClass, sent: Instant) -> bool {
-        let is_allowed = self.monitor().take_hedge_token(class, sent);
+        let has_token = self.monitor().take_hedge_token(class, sent);
+        let is_allowed = has_token || self.attempts.take_required_retry();
         self.count(class, |it| &it.hedges, is_allowed.into());
         is_allowed
     }

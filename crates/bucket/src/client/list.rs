@@ -5,6 +5,7 @@
 //! name after a failure. Any other listing is read to its end, and begins again after a failure.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures::TryStreamExt;
@@ -181,8 +182,9 @@ impl Listing {
         }
         let (objects, given) = self.request.as_mut().expect("a request was just sent");
         let sender = &self.bucket.shared.sender;
+        let next = pin!(async { Ok(sender.with_timeout(0, objects.try_next()).await??) });
         let Some(ObjectMeta { location, size, .. }) =
-            sender.with_timeout(0, objects.try_next()).await??
+            sender.attempts.run(RequestClass::List, next).await?
         else {
             Box::pin(self.bucket.check_empty_listing()).await?;
             self.has_ended = true;

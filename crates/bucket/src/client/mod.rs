@@ -8,6 +8,7 @@
 //!
 //! - `read` has GET and HEAD, `direct` their fast path, and `write` has PUT and DELETE.
 //! - `hedge` sends the attempts of a request, and `class` says what kind of request it is.
+//! - `attempts` times each attempt, without its wait for a connection.
 //! - `upload` and `download` hedge large bodies, by their progress.
 //! - `race` stores a busy fleet's tides with several PUTs at once.
 //! - `monitor` measures latencies, and `throttling` reacts to 503s. Both use a `decaying_count`.
@@ -27,6 +28,7 @@
 //! - `pins` knows which further files the manifest names through its pins.
 
 mod address;
+mod attempts;
 mod busy_key;
 mod class;
 mod clock;
@@ -79,6 +81,7 @@ use object_store::{ObjectStore, UpdateVersion};
 use tokio::time::Instant;
 
 pub use self::address::Address;
+pub use self::attempts::{AttemptWatch, Misses, Similar, note_connected, note_queued};
 use self::class::{Direction, RequestClass};
 pub use self::clock::{InvalidClock, check_clock, while_clock_is_valid};
 use self::database::Database;

@@ -13,11 +13,11 @@ use std::fmt;
 
 use futures::future::{join_all, try_join_all};
 use tidemark_bucket::format::Mark;
+use tidemark_bucket::timing::DOWN_AFTER;
 use tidemark_bucket::{Error, Result};
 use tokio::time::timeout;
 
 use super::marks::Marks;
-use super::outage::DOWN_AFTER;
 use super::{Kind, Place, Quorum, Subset};
 
 /// A place whose counter is further behind another's takes no writes.

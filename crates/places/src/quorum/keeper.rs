@@ -12,11 +12,11 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tidemark_bucket::Task;
+use tidemark_bucket::timing::DOWN_AFTER;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::continuity::Advance;
 use super::marks::Marks;
-use super::outage::DOWN_AFTER;
 use super::{Place, Quorum};
 use crate::Places;
 

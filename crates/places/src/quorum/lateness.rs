@@ -1,4 +1,4 @@
-//! When the last place to answer a request is *late*, and then *overdue* (rule Q2 in `docs/protocol.md`).
+//! When the last place to answer a request is *late* (rule Q2 in `docs/protocol.md`).
 //!
 //! The place that has an object needs longer than those that lack it, and it may be the only one that
 //! has not forgotten. So the time for a body is never held against a place.
@@ -8,11 +8,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
-use tidemark_bucket::DownloadWatch;
 use tidemark_bucket::timing::LATE_MARGIN;
+use tidemark_bucket::{AttemptWatch, DownloadWatch};
 use tokio::time::{Instant, sleep};
 
-use super::outage::DOWN_AFTER;
 use super::{Kind, Place};
 
 /// A place that is known to be silent gets this long in all, besides its round trip.
@@ -21,28 +20,23 @@ const SILENT_MARGIN: Duration = Duration::from_millis(150);
 const MAX_COUNTED_TIME: Duration = Duration::from_secs(2);
 /// A place that has begun to answer is late only once it sends less than so many bytes in this time.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(2500);
-const MIN_PROGRESS_BYTES: u64 = 32 << 10;
+pub(super) const MIN_PROGRESS_BYTES: u64 = 32 << 10;
 /// An upload gets a round trip for each doubling of TCP's first window, and a second for a megabyte.
 const FIRST_WINDOW_BYTES: u64 = 14 << 10;
-/// The wait for a late place has steps of this length. A pause of this process uses up only one of them.
-const WAIT_STEP: Duration = Duration::from_millis(250);
 
 /// The progress of one request to one place. That may be several requests to its bucket.
 pub(super) struct Transfer {
-    sent: Instant,
+    pub sent: Instant,
     pub upload_size: AtomicU64,
     pub has_begun_to_answer: AtomicBool,
     pub downloads: DownloadWatch,
+    pub attempts: AttemptWatch,
 }
 
 impl Transfer {
     pub fn new() -> Self {
-        let (upload_size, has_begun_to_answer, downloads) = Default::default();
-        Self { sent: Instant::now(), upload_size, has_begun_to_answer, downloads }
-    }
-
-    fn last_step(&self) -> Instant {
-        self.downloads.last_step().unwrap_or(self.sent)
+        let (upload_size, has_begun_to_answer, downloads, attempts) = Default::default();
+        Self { sent: Instant::now(), upload_size, has_begun_to_answer, downloads, attempts }
     }
 }
 
@@ -73,28 +67,6 @@ pub(super) fn until_late(
         while is_answering {
             sleep(PROGRESS_INTERVAL).await;
             is_answering = received() >= MIN_PROGRESS_BYTES;
-        }
-    }
-}
-
-/// Returns when a single request of the late `transfer` has had no answer for [`DOWN_AFTER`], and no body
-/// is coming. The time before `counted_from` does not count.
-pub(super) async fn until_overdue(transfer: Arc<Transfer>, counted_from: Option<Instant>) {
-    let left_since = |step: Instant| {
-        let waited = counted_from.map_or(step, |from| step.max(from)).elapsed();
-        DOWN_AFTER.saturating_sub(waited).max(2 * WAIT_STEP)
-    };
-    let mut step = transfer.last_step();
-    let (mut left, mut received) = (left_since(step), 0);
-    while !left.is_zero() {
-        sleep(left.min(WAIT_STEP)).await;
-        left = left.saturating_sub(WAIT_STEP);
-        received += transfer.downloads.take_received();
-        if received >= MIN_PROGRESS_BYTES {
-            (left, received) = (DOWN_AFTER, 0);
-        } else if transfer.last_step() > step {
-            step = transfer.last_step();
-            left = left_since(step);
         }
     }
 }

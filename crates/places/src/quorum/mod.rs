@@ -8,7 +8,8 @@
 //!
 //! - `place` is one place, and whether it is silent.
 //! - `clients` makes the quorum of each list of places that the process meets.
-//! - `lateness` says how long the last place may take, and `outage` when it is down.
+//! - `lateness` says how long the last place may take, `overdue` what a late request shows, and `outage`
+//!   when the place is down.
 //! - `ask` sends one request to the places, and waits as Q2 says. All the rest is built on it. `round`
 //!   follows those requests, and tells each place's detectors what has become of them.
 //! - `decide` says when the answers of two places may show an absence.
@@ -40,6 +41,9 @@ mod mark_tests;
 mod marks;
 mod monitor;
 mod outage;
+#[cfg(test)]
+mod outage_tests;
+mod overdue;
 mod place;
 mod refill;
 mod register;

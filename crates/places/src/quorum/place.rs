@@ -29,7 +29,7 @@ const TRIAL_INTERVAL: Duration = Duration::from_millis(250);
 /// A silent place gets no trial while this many requests of that kind are unanswered.
 const MAX_TRIALS_IN_FLIGHT: usize = 8;
 /// The same limit for a place that is only late. A write to it also waits for a check, so this allows for
-/// 20 a second at round trips of up to [`DOWN_AFTER`](super::outage::DOWN_AFTER).
+/// 20 a second at round trips of up to [`DOWN_AFTER`](tidemark_bucket::timing::DOWN_AFTER).
 const MAX_LATE_IN_FLIGHT: usize = 128;
 /// The round trip that is assumed for a place that has never answered.
 const UNKNOWN_DISTANCE: Duration = Duration::from_millis(300);
@@ -198,7 +198,8 @@ impl Place {
 
     /// Whether a decision may do without the place's answer to this `kind` of request (rules Q2c and Q2d).
     pub fn is_down(&self, kind: Kind) -> bool {
-        self.view.is_unsound() || self.outages().until_down(kind).now_or_never().is_some()
+        self.view.is_unsound()
+            || self.outages().until_down(&self.bucket, kind).now_or_never().is_some()
     }
 
     /// Notes an answer that came late, and before it was overdue. The place stays silent.

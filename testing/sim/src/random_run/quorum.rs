@@ -50,6 +50,9 @@ enum Row {
     /// One place is destroyed, and another forgets what was stored since. It keeps its marks, or the
     /// quorum would stop until `repair`.
     ForgetsDuringOutage,
+    /// All processes crash, and one place forgets its last seconds. The only other place that has them is
+    /// as slow as it may be.
+    ForgetsBesideSlow,
 }
 
 pub(super) fn run(seed: u64, plan: Plan, rng: &SimRng, level: Level) -> Report {
@@ -71,6 +74,8 @@ pub(super) fn run(seed: u64, plan: Plan, rng: &SimRng, level: Level) -> Report {
     ]);
     let is_calm = matches!(row, OneFails) && SimRng::new(seed).chance(0.4);
     let row = if is_calm { OneFailsInCalm } else { row };
+    let is_beside_slow = matches!(row, OneForgets) && SimRng::new(seed).chance(0.3);
+    let row = if is_beside_slow { ForgetsBesideSlow } else { row };
     let mut plan =
         Plan { quorum: true, mirrors: false, compactors: plan.compactors.max(2), ..plan };
     if matches!(row, OneFailsInCalm | DestroyedInCalm) {
@@ -162,6 +167,25 @@ async fn scenario(world: &World, row: Row) -> Result<(), Violation> {
             faults.push(usual_faults(Omit::Silence));
             for_a_while().await;
             world.bucket(other).roll_back_without_trace(&backup);
+        }
+        Row::ForgetsBesideSlow => {
+            sleep(WARM_UP + rng.millis(0..=3_000)).await;
+            let third = Region::ALL.into_iter().find(|it| ![one, other].contains(it));
+            let third = world.bucket(third.expect("there are three")).link();
+            third.cut_off(Cut::BLACK_HOLE);
+            sleep(rng.millis(0..=1_500)).await;
+            let backup = world.bucket(one).back_up();
+            sleep(rng.millis(1_000..=3_000)).await;
+            world.nodes().for_each(Node::kill);
+            world.bucket(one).roll_back_without_trace(&backup);
+            third.reconnect();
+            let (latency, unavailable) = (rng.millis(1_300..=2_450), rng.pick(&[0.0, 0.1]));
+            let connections = rng.pick(&[8, 24, 1_000]);
+            for node in world.nodes() {
+                node.link_to(other).overload(latency, unavailable, connections);
+                node.start();
+            }
+            sleep(rng.millis(10_000..=25_000)).await;
         }
     }
     let watcher = left.watcher(workload.any_prefix(rng));

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::OptionFuture;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
@@ -101,6 +102,11 @@ impl Backend for Connection {
         let Self { network, link, route, sockets, process, clock } = self;
         let (sent, sent_ms) = (process.timer(), network.clock.now_ms());
         process.compute(request.body_size()).await;
+        let overload = route.iter().find_map(|hop| hop.current_overload());
+        tidemark_bucket::note_queued();
+        let _connection =
+            OptionFuture::from(overload.as_ref().map(|it| it.connect(&request))).await;
+        tidemark_bucket::note_connected();
         let mut socket = None;
         if let Some(sockets) = sockets {
             let lease = socket.insert(sockets.lease(&request, &network.carrier).await);
@@ -122,7 +128,12 @@ impl Backend for Connection {
                 return refusal;
             }
         }
-        let lag = route.iter().filter_map(|hop| hop.lag(&request)).max();
+        if let Some(overload) = overload.as_ref().filter(|it| network.rng.chance(it.unavailable)) {
+            sleep(overload.latency).await;
+            return super::link::UNAVAILABLE;
+        }
+        let lags = route.iter().filter_map(|hop| hop.lag(&request));
+        let lag = lags.chain(overload.as_ref().map(|it| it.latency)).max();
         self.count(|traffic| traffic.count(&request));
         let (reply, answer) = oneshot::channel();
         let carry = network.clone().carry(process.clone(), database, request, link.region, reply);

@@ -1,5 +1,6 @@
 //! A stretch of the network, with the faults of the requests that pass through it.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -8,12 +9,13 @@ use tokio::time::sleep;
 use super::bandwidth::Bandwidth;
 use super::network::RESET;
 use super::objects::Response;
+use super::overload::Overload;
 use super::{Cut, Effect, PartialFault, Request};
 use crate::SimRng;
 
 /// How soon a sender hears that a link has refused its request.
 const REFUSAL_DELAY: Duration = Duration::from_millis(2);
-const UNAVAILABLE: Response = Response::Failed("503 Service Unavailable");
+pub(super) const UNAVAILABLE: Response = Response::Failed("503 Service Unavailable");
 
 /// A stretch of the network. A request passes through its node's link, the node's link to that
 /// bucket, the link between their regions, and the bucket's link.
@@ -33,6 +35,7 @@ struct Faults {
     /// The share of requests that get a 503, whatever the store's state.
     unavailable: f64,
     partial: Option<PartialFault>,
+    overload: Option<Arc<Overload>>,
 }
 
 /// Holds back the answers to the requests that it matches.
@@ -82,6 +85,17 @@ impl Link {
     pub fn refuse_requests(&self, share: f64) {
         tracing::info!("FAULT: some requests of {} get a 503", self.name);
         self.faults.lock().unavailable = share;
+    }
+
+    /// Until [`Self::reconnect`], every answer takes `latency`, and the share `unavailable` of them are 503s.
+    /// Only so many reads have `connections` at once, and as many writes.
+    pub fn overload(&self, latency: Duration, unavailable: f64, connections: usize) {
+        tracing::info!(?latency, unavailable, connections, "FAULT: {} is overloaded", self.name);
+        self.faults.lock().overload = Some(Overload::new(latency, unavailable, connections).into());
+    }
+
+    pub(super) fn current_overload(&self) -> Option<Arc<Overload>> {
+        self.faults.lock().overload.clone()
     }
 
     /// Until [`Self::reconnect`], some requests meet `fault`.

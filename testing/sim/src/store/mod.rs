@@ -4,7 +4,7 @@
 //! - `network` stands between the processes and one bucket's objects. A request that has been sent
 //!   is independent of its sender: it may land late, twice, or after its sender has died.
 //! - `roles` says which bucket is the home.
-//! - `fault_rates` says how often requests fail.
+//! - `fault_rates` says how often requests fail, and `overload` makes a bucket slow for one node.
 //! - `link` has the faults of one stretch of the network, and `connection` takes a request through
 //!   the links on its way. `traffic` counts what arrives.
 //! - `outage` takes one kind of request out of service, and `partial_fault` does that to one
@@ -24,6 +24,7 @@ mod link;
 mod network;
 mod objects;
 mod outage;
+mod overload;
 mod partial_fault;
 mod roles;
 mod service;

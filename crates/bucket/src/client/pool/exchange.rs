@@ -25,6 +25,7 @@ use super::answer::{self, Checked, Verdict};
 use super::class::PoolClass;
 use super::estimates::{MIN_WINDOW_WAIT, TICK_INTERVAL};
 use super::host::{HostPool, Lease};
+use crate::client::attempts;
 use crate::client::class::RequestClass;
 use crate::client::counters::Labelled;
 use crate::client::hedge::REQUEST_TIMEOUT;
@@ -48,7 +49,9 @@ pub async fn send(
     // From here on, a request that reports nothing has stalled.
     note_upload_progress();
     loop {
+        attempts::note_queued();
         let lease = pool.lease(class, request).await?;
+        attempts::note_connected();
         let mut call = Call(Some(Exchange::start(lease, request)));
         let exchange = call.0.as_mut().expect("it was just set");
         match poll_fn(|context| exchange.poll_head(context)).await {

@@ -1,6 +1,7 @@
 //! When a place counts as down, and that a rollback leaves a trace during crashes and outages.
 
 use tidemark_bucket::ObjectKey;
+use tidemark_bucket::format::TideId;
 use tidemark_crdt::Position;
 use tidemark_replica::Pull;
 use tidemark_sim::Region::{London, Sydney, UsEast};
@@ -44,28 +45,55 @@ fn a_holder_that_fails_for_two_seconds_is_not_left_out() {
     });
 }
 
+/// Crashes all processes, with the last tides in London alone. Returns the newest of them.
+async fn leave_tides_in_london(world: &World) -> Result<TideId, Violation> {
+    settle(world).await?;
+    let writing = fill_tides(world, &world.replicas[0]);
+    world.bucket(Sydney).link().cut_off(Cut::BLACK_HOLE);
+    sleep(secs(1)).await;
+    let backup = world.bucket(UsEast).back_up();
+    sleep(secs(2)).await;
+    drop(writing);
+    world.nodes().for_each(Node::kill);
+    let last = world.newest_tide().id();
+    world.bucket(UsEast).roll_back(&backup);
+    world.bucket(Sydney).link().reconnect();
+    Ok(last)
+}
+
+async fn takeover_follows(world: &World, last: TideId) -> Result<(), Violation> {
+    expect(world, secs(40), "a takeover", || world.newest_tide().term != last.term).await?;
+    assert!(world.newest_tide().descends_from(last));
+    world.heal();
+    world.nodes().for_each(Node::start);
+    world.converge().await
+}
+
 #[test]
 fn a_takeover_adopts_the_tides_that_only_a_slow_place_has() {
     for delay_ms in [850, 1_650] {
         run_scenario(quorum_tides::quorum(), async |world| {
-            settle(world).await?;
-            let writing = fill_tides(world, &world.replicas[0]);
-            world.bucket(Sydney).link().cut_off(Cut::BLACK_HOLE);
-            sleep(secs(1)).await;
-            let backup = world.bucket(UsEast).back_up();
-            sleep(secs(2)).await;
-            drop(writing);
-            world.nodes().for_each(Node::kill);
-            let last = world.newest_tide().id();
-            world.bucket(UsEast).roll_back(&backup);
-            world.bucket(Sydney).link().reconnect();
+            let last = leave_tides_in_london(world).await?;
             world.bucket(London).link().delay_answers(millis(delay_ms), |_| true);
             world.compactors[0].start();
-            expect(world, secs(40), "a takeover", || world.newest_tide().term != last.term).await?;
-            assert!(world.newest_tide().descends_from(last));
-            world.heal();
-            world.nodes().for_each(Node::start);
-            world.converge().await
+            takeover_follows(world, last).await
+        });
+    }
+}
+
+#[test]
+fn a_takeover_waits_for_a_slow_place_despite_503s_or_a_lack_of_connections() {
+    for (delay_ms, unavailable, connections) in
+        [(2_300, 0.0, 24), (1_650, 0.1, 1_000), (2_400, 0.1, 8)]
+    {
+        run_scenario(quorum_tides::quorum(), async |world| {
+            let last = leave_tides_in_london(world).await?;
+            let link = world.compactors[0].link_to(London);
+            link.overload(millis(delay_ms), unavailable, connections);
+            world.compactors[0].start();
+            sleep(secs(30)).await;
+            link.reconnect();
+            takeover_follows(world, last).await
         });
     }
 }
