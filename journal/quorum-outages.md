@@ -20,6 +20,30 @@ An outage is remembered for 3 s, where it was 15 s. A reader's trials keep meeti
 
 A bucket that has returned and is slow can still be left out until its first answer, so for up to 2.5 s. To rule that out, each decision would have to wait 2.5 s during an outage.
 
+## Only the bucket's own time
+
+The first version of that judge timed a request from the call, with all its attempts. [A takeover forked again](bugs/slow_bucket_forks_the_history_at_a_takeover.md). Five things were held against a bucket that were not its doing:
+
+| What counted | Now |
+|---|---|
+| The wait for a connection, and a timeout that it caused | Each attempt has a clock, which starts again when it gets its connection. |
+| The time of an attempt that got a 503, against its retry | The same. |
+| One lost request, even if the budget for repeats allowed no hedge | It takes two attempts. A decision's only attempt is hedged whatever the budget says, at most once a second for each bucket. |
+| A request's own failures, while the bucket answered others | Any timely answer to a similar request ends the outage, even one inside an unfinished operation or outside any round. |
+| A pause between two failures that came together | An outage runs from when the first failure was noticed to when the last failed attempt was sent. |
+
+A wait for a connection cannot simply be left out, since a lost region takes no connections. So it counts from when the bucket last answered a request of that direction, or got the first one since. A wait for a shared check or for a turn is timed in the same way.
+
+| Option | Outcome |
+|---|---|
+| A longer limit | The queue for connections has no bound, and every lost region would cost more. |
+| Let a decision's request open a connection past the budget | A drain makes a decision for each log, just when the store is slow. It would also leave the retries unfixed. |
+| One clock for the operation, which each retry or connection starts again | The hedges to a silent bucket would start it again for ever. |
+| Never leave out a bucket that answers others | One key that always fails would stop a takeover for good. So a request that has failed for 10 s does without it. That is the one new timer. |
+
+These were judged by reasoning, and not built. In the tests of `places`, a bucket that is silent, refuses, or takes no connection is still down after 2.5 to 2.8 s. With one request in flight and no budget for a hedge, it takes up to 3.3 s.
+A listing is never hedged, so a bucket at which only listings hang is down after a timeout and a retry, 6.5 s.
+
 ## Marks that always advance
 
 **Who makes rounds.** The gatherer alone would leave a gap at each takeover, and could not cover a bucket that only it misses. An election would be a third role. So every compactor makes rounds, and a replica that gathers.

@@ -49,6 +49,7 @@ TABLE = [
     ("marks", "rollback", "design", "all_or_none two_raise_counters"),
     ("marks", "paused", "design", "two_raise_counters raises_what_has_gone_back"),
     ("outage", "slow", "design", "one_failure whole_operation from_the_first_request"),
+    ("outage", "slow", "design", "connection_wait_counts"),
     ("outage", "dead", "design", "retried_for_ever"),
     ("outage", "long-dead", "design", "counted_for_each_decision"),
     ("segments", "silent", "drain_by_two", "stored_in_one drain_by_one"),
