@@ -14,7 +14,6 @@ use crate::tide_source::{Held, probe_anywhere};
 
 /// Finds out why a reader whose next slot is `head` has had a `miss`.
 pub(super) async fn explain_miss(quorum: Quorum, head: TideId, miss: Miss) -> Result<Finding> {
-    quorum.wait_for_turn(1 + 2 * u32::from(miss.is_absent)).await;
     let asking = miss.is_absent.then(|| quorum.env().spawn(ask(quorum.clone(), miss.slot)));
     let explains = |it: &Manifest| it.header.tide >= head.tide || !is_last_term(it, head);
     let manifest = quorum.read_manifests(explains).await?;

@@ -24,7 +24,8 @@ use crate::schedule::SLOTS_PER_CALIBRATION;
 const CONFIRM_INTERVAL: Duration = Duration::from_millis(200);
 /// So many tides in a row that were neither timed nor waited for are a backlog.
 const MIN_BACKLOG: TideNo = 24;
-/// After a tide that only a slow third place has, so many more are asked for there too.
+/// After a tide that only a slow third place has, so many more are asked for there too. After one that the
+/// nearest place lacks, no place is asked alone about as many.
 const TIDES_BEYOND_PAIR: TideNo = 32;
 /// Now and then a few tides in a row are late. So a reader that is in step may ask two places about this
 /// many slots behind the head, and earns one more in so many gaps.
@@ -41,6 +42,13 @@ pub(super) enum Reach {
     Confirming,
     /// All three. Both of the pair may lack a tide that is stored, if one has forgotten it.
     All,
+}
+
+/// Whom a calibration probe asks.
+pub(super) enum Calibration {
+    Everywhere,
+    /// The place that sets the pace.
+    InOnePlace,
 }
 
 /// Where a reader is, compared with the gatherer.
@@ -60,12 +68,14 @@ pub(super) struct Pace {
     /// What the last tide has announced.
     timing: SendTiming,
     has_acknowledgement: bool,
-    /// Whether two places have lacked some tide.
+    /// Whether two places have lacked some tide, since the last that was overdue.
     has_seen_end: bool,
     /// The tides that have been fetched since a probe was last on time, or found the end.
     in_a_row: Range<TideNo>,
     /// The probes of the tides up to this one wait for the third place.
     asks_all_up_to: TideNo,
+    /// One place's 404 may be false for the tides up to this one.
+    doubts_up_to: TideNo,
     next_confirming: Instant,
     /// The spare probes have been earned since this time.
     spares_since: Instant,
@@ -83,6 +93,7 @@ impl Pace {
             has_acknowledgement: false,
             in_a_row: 0..0,
             asks_all_up_to: 0,
+            doubts_up_to: 0,
             next_confirming: now,
             spares_since: now,
         }
@@ -105,6 +116,7 @@ impl Pace {
         self.has_acknowledgement |= header.term_of(header.acknowledged) == Some(header.term);
         let Range { start, end } = self.in_a_row;
         self.in_a_row = if end == header.tide { start } else { header.tide }..header.tide + 1;
+        self.has_seen_end &= !self.is_overdue(now);
         (self.last_fetched, self.timing) = (now, timing);
     }
 
@@ -128,6 +140,16 @@ impl Pace {
     /// Notes that only a slow place, which is not of the pair, has `tide`.
     pub fn on_found_beyond_pair(&mut self, tide: TideNo) {
         self.asks_all_up_to = self.asks_all_up_to.max(tide + TIDES_BEYOND_PAIR);
+    }
+
+    /// Notes that the nearest place lacks `tide`, which another has.
+    pub fn on_found_elsewhere(&mut self, tide: TideNo) {
+        self.doubts_up_to = self.doubts_up_to.max(tide + TIDES_BEYOND_PAIR);
+    }
+
+    /// Whether one place's 404 for `tide` may well be false.
+    pub fn doubts(&self, tide: TideNo) -> bool {
+        tide <= self.doubts_up_to
     }
 
     /// Whether the last tide has said that more will follow, which will acknowledge it.
@@ -155,11 +177,15 @@ impl Pace {
         }
     }
 
-    /// Whether the calibration probe of `tide` asks every place. Each slot gets one until the delay is known, but
-    /// only the usual few do so, once the reader has been at the end.
-    pub fn calibrates_everywhere(&mut self, tide: TideNo, now: Instant) -> bool {
-        tide.is_multiple_of(SLOTS_PER_CALIBRATION)
-            || !self.has_seen_end && self.take_turn_to_confirm(now)
+    /// Whom the calibration probe of `tide` asks, if it is sent. Each slot gets one until the delay is known, but
+    /// only the usual few ask every place. One place is enough only for a reader that has been at the end, since
+    /// a false 404 would keep any other from catching up.
+    pub fn calibration(&mut self, tide: TideNo, now: Instant) -> Option<Calibration> {
+        match self.has_seen_end {
+            _ if tide.is_multiple_of(SLOTS_PER_CALIBRATION) => Some(Calibration::Everywhere),
+            true => Some(Calibration::InOnePlace),
+            false => self.take_turn_to_confirm(now).then_some(Calibration::Everywhere),
+        }
     }
 
     /// Whether `tide` may come within this `time`, if the head has not come yet.

@@ -36,7 +36,7 @@ use tokio::time::{Instant, sleep};
 use super::absences::{Absences, Extent, Probed};
 use super::detour::Detour;
 use super::download::{download_settled, probe_beyond, read_in, unless_late};
-use super::pace::{Pace, Phase, Reach};
+use super::pace::{Calibration, Pace, Phase, Reach};
 use super::requests::{Answer, Expected, Lease, Request};
 use super::sightings::{Held, Shown, Sighting, Sightings, settled_term, successor_at};
 use super::{Absence, TermSource};
@@ -128,7 +128,12 @@ impl QuorumTides {
     /// Whether a 404 of `place` alone may time the probes. One that lacks old tides would make them seem new, and
     /// they would be read at the pace at which they were written.
     fn may_time_by(&self, place: &Place, tide: TideNo) -> bool {
-        self.detours[place.index()].is_complete() && !self.is_proven(tide)
+        let (is_stored, pace) = (self.is_proven(tide), self.pace.lock());
+        let has_had_tide = pace.phase() != Phase::NewTerm || self.last_glanced.load(Relaxed) > 0;
+        has_had_tide
+            && self.detours[place.index()].is_complete()
+            && !pace.doubts(tide)
+            && !is_stored
     }
 
     /// Whether the manifest shows that `tide` of this term counts.
@@ -325,6 +330,7 @@ impl QuorumTides {
         match (answers.into_pairs().find_map(|(_, answer)| answer.tide), at_near) {
             (Some(tide), Some(Held::Nothing)) => {
                 self.detours[near.index()].record(false);
+                self.pace.lock().on_found_elsewhere(tide.header.tide);
                 Ok(Some(tide))
             }
             (Some(tide), _) => Ok(Some(tide)),
@@ -373,6 +379,9 @@ impl QuorumTides {
     /// See [`probe_beyond`].
     async fn probe_beyond(&self, near: &Place, id: TideId) -> (Result<Option<Tide>>, bool) {
         let (found, has_arrived) = probe_beyond(&self.quorum, near, id).await;
+        if !has_arrived && matches!(found, Ok(Some(_))) {
+            self.pace.lock().on_found_elsewhere(id.tide);
+        }
         if matches!(&found, Ok(Some(found)) if !found.is_in_slot) {
             self.out_of_slot.lock().insert(id.tide);
         }
@@ -472,8 +481,13 @@ impl SlotSource<Tide> for QuorumTides {
             let (pair @ [near, witness], tide) = (self.pair(), number_of(key));
             let first = if self.expected.lock().lag(pair).is_zero() { near } else { witness };
             let is_usable = self.may_time_by(first, tide) && !self.is_slow.load(Relaxed);
-            if !is_usable || self.pace.lock().calibrates_everywhere(tide, Instant::now()) {
-                return self.size_of(key).await;
+            let calibration = self.pace.lock().calibration(tide, Instant::now());
+            match calibration {
+                Some(Calibration::InOnePlace) if is_usable => {}
+                None if is_usable => {
+                    return Err(Error::Unreachable("it is not this probe's turn".into()));
+                }
+                _ => return self.size_of(key).await,
             }
             let answer = Request::Head.send(first.clone(), self.id(tide)).await?;
             Ok(answer.size.filter(|_| !answer.both().contains(&Held::Nothing)))

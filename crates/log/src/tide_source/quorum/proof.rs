@@ -33,15 +33,13 @@ impl QuorumTides {
         };
         let has_glanced = tide <= self.last_glanced.load(Relaxed) && phase == Phase::InStep;
         let pair @ [near, _] = self.pair();
-        let is_short = phase != Phase::NewTerm && pair.iter().any(|it| it.bucket().is_short());
-        if expects_more && (has_glanced || is_short || phase == Phase::Backlog) {
+        if expects_more && (has_glanced || phase == Phase::Backlog) {
             // The tide that acknowledges it is being fetched. A pause can use up only one of these.
             sleep(pair[1].distance() + MIN_PATIENCE).await;
             sleep(PROOF_INTERVAL).await;
         }
         self.complete_in(near, tide).await;
         while !self.is_proven_once_checked(tide).await {
-            self.quorum.wait_for_turn(2).await;
             let (sent, before) = (Instant::now(), self.sightings.lock().of(tide));
             let is_stored = |answers: &Answers<Answer>| {
                 let usable = self
