@@ -49,8 +49,9 @@ Here work stealing gives reads the better tail, probably because a thread that w
 | Three | 210, 188, 219 | 1,280 | 104 |
 | Serving threads, none of which started | 198, 166, 200 | 610 | 91 |
 
-**So the new build took 5 to 7% more here, and 4 to 7% in two more runs. The cause is not known.** It took about as much with `--threads 1`. In a profile the new functions have 0.3%, and the rest is spread over code that has not changed.
-That suggests where the linker has put the code. No control with two builds of the same source was made.
+**So the new build took 5 to 7% more here, and 4 to 7% in four more runs. The cause is not known.** It took about as much with `--threads 1`. In a profile the new functions have 0.3%, and the rest is spread over code that has not changed.
+That suggests where the linker has put the code, but a second build of nearly the same source took as much as the first. It made no difference which build ran the stores and the compactor.
+The old source was not built again as a control, and no build had link-time optimisation.
 
 ## What went wrong
 
@@ -69,5 +70,7 @@ A queue must count too. A host that takes half of a virtual core leaves a full t
 - **A suspend that only the store's clock shows** is reported to one caller, which recorded it in a later hold of the lock. Another thread could answer a write in between. Both now happen in one hold. This was found by reading, and has no test.
 - **A read that must wait proves that a socket is empty,** and so that the next pipelined request is new. A socket's new runtime therefore learns its state before the first read.
 - **A connection keeps the timers of its earlier runtimes.** So no serving runtime ever ends, and their threads stop before the main runtime does.
+
+With a patch that moved every connection to another thread after each sample, all 159 tests of the API passed.
 
 [The tests of thread races](thread-races.md) now cover the logs, the places and the gatherer, and a quorum. They found no race.
