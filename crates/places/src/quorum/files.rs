@@ -14,7 +14,7 @@ use tidemark_bucket::format::{File, Manifest, may_be_seal};
 use tidemark_bucket::{DownloadWatch, Error, ObjectKey, Priority, Result, decode_download};
 use tokio::time::Instant;
 
-use super::{Kind, Place, Quorum};
+use super::{Kind, Place, Quorum, Subset};
 use crate::read::{ReadLimits, patience_for, until_late};
 use crate::spill::SpillRate;
 
@@ -122,7 +122,8 @@ impl Quorum {
         let (own, mut unasked) = (self.own(), self.nearest(kind));
         let spills = self.spill_rate().is_some_and(|rate| own.take_spill(rate));
         unasked.sort_by_key(|it| spills && (it.index() == own.index() || it.is_silent(kind)));
-        let mut reads = FuturesUnordered::from_iter([read(unasked.remove(0))]);
+        let first = unasked.remove(0);
+        let mut reads = FuturesUnordered::from_iter([read(first)]);
         let is_trial = own.is_silent(kind) && own.take_trial(kind);
         if is_trial {
             reads.extend(unasked.extract_if(.., |it| it.index() == own.index()).map(read));
@@ -132,22 +133,33 @@ impl Quorum {
             if reads.is_empty() && !unasked.is_empty() {
                 reads.push(read(unasked.remove(0)));
             }
-            let patience = unasked.first().map(|next| patience_for(next.distance()));
+            let mut is_held_back = false;
+            let hedge = unasked.first().copied().map(async |next| {
+                until_late(patience_for(next.distance()), &watch).await;
+                is_held_back = true;
+                self.until_may_ask(next, kind, Subset::from_iter([first.index()])).await;
+            });
             let (place, result) = tokio::select! {
                 biased;
                 Some(answer) = reads.next() => answer,
-                Some(()) = OptionFuture::from(patience.map(|it| until_late(it, &watch))) => {
+                Some(()) = OptionFuture::from(hedge) => {
                     reads.push(read(unasked.remove(0)));
                     continue;
                 }
                 else => break,
             };
             if !matches!(result, Err(Error::Unreachable(_) | Error::Misconfigured(_))) {
-                place.note_answer(kind);
+                // An answer that a hedge would have beaten must not end a silence that is forming.
+                if !is_held_back {
+                    place.note_answer(kind);
+                }
                 own_has_answered |= place.index() == own.index();
             }
             match result {
                 Ok(found) => {
+                    if !reads.is_empty() && place.index() != first.index() && !is_trial {
+                        place.bucket().note_repeat_won();
+                    }
                     if !own_has_answered && !spills && (is_trial || !own.is_silent(kind)) {
                         own.note_failure(kind, began);
                     }

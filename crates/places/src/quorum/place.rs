@@ -9,7 +9,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
+use tidemark_bucket::timing::LATE_MARGIN;
 use tidemark_bucket::{Bucket, ObjectKey, Pressure};
 use tokio::time::Instant;
 
@@ -27,7 +29,7 @@ const TRIAL_INTERVAL: Duration = Duration::from_millis(250);
 /// A silent place gets no trial while this many requests of that kind are unanswered.
 const MAX_TRIALS_IN_FLIGHT: usize = 8;
 /// The same limit for a place that is only late. A write to it also waits for a check, so this allows for
-/// 20 a second at round trips of up to [`DOWN_AFTER`](super::outage::DOWN_AFTER).
+/// 20 a second at round trips of up to [`DOWN_AFTER`](tidemark_bucket::timing::DOWN_AFTER).
 const MAX_LATE_IN_FLIGHT: usize = 128;
 /// The round trip that is assumed for a place that has never answered.
 const UNKNOWN_DISTANCE: Duration = Duration::from_millis(300);
@@ -177,16 +179,33 @@ impl Place {
         measured.map_or(UNKNOWN_DISTANCE, |it| it.min(MAX_DISTANCE))
     }
 
+    /// A small request to the place is late once it has taken this long.
+    pub fn late_after(&self) -> Duration {
+        self.distance() + LATE_MARGIN
+    }
+
     /// Whether the place is silent for this `kind` of request. It is for every kind if it has
     /// answered nothing since a GET that failed, so that a dead place is waited for only once.
     pub fn is_silent(&self, kind: Kind) -> bool {
-        let last_answer = || self.bucket.last_read().max(self.bucket.last_write());
         let kinds = self.shared.kinds.lock();
         let failure =
             |kind: Kind| kinds[kind as usize].failure.filter(|it| it.noted.elapsed() < SILENCE_TTL);
         self.view.is_unsound()
             || failure(kind).is_some()
-            || Kind::GETS.into_iter().filter_map(failure).any(|it| last_answer() < Some(it.sent))
+            || Kind::GETS
+                .into_iter()
+                .filter_map(failure)
+                .any(|it| self.last_answer() < Some(it.sent))
+    }
+
+    pub(super) fn last_answer(&self) -> Option<Instant> {
+        self.bucket.last_read().max(self.bucket.last_write())
+    }
+
+    /// Whether a decision may do without the place's answer to this `kind` of request (rules Q2c and Q2d).
+    pub fn is_down(&self, kind: Kind) -> bool {
+        self.view.is_unsound()
+            || self.outages().until_down(&self.bucket, kind).now_or_never().is_some()
     }
 
     /// Notes an answer that came late, and before it was overdue. The place stays silent.
@@ -202,7 +221,7 @@ impl Place {
     /// shortage.
     pub(super) fn is_only_late(&self, kind: Kind) -> bool {
         let last_write = self.bucket.last_write();
-        let is_short = self.is_throttling() || self.bucket.is_queueing();
+        let is_short = self.is_throttling() || self.bucket.meets_queue();
         let state = &self.shared.kinds.lock()[kind as usize];
         state.failure.is_some_and(|it| last_write > Some(it.sent))
             && Arc::strong_count(&state.in_flight) <= MAX_LATE_IN_FLIGHT

@@ -68,6 +68,7 @@ mod quorum_tides;
 mod quorum_tides_ahead;
 mod quorum_twins;
 mod random_runs;
+mod repeats;
 mod replay;
 mod restarts;
 mod rollbacks;
@@ -85,6 +86,7 @@ mod throttled_recovery;
 mod throttling;
 mod timers;
 mod twins;
+mod waiting_readers;
 mod waiting_writes;
 mod wrong_times;
 
