@@ -1,6 +1,6 @@
 # The way to the first reader
 
-**The gatherer probed for segments about 20 ms later than it was meant to, and a tide took 15 ms from its tick to its PUTs.** Three of these changes take 36 ms off the visible p99 of one bucket on virtual time, and about 20 off that of a quorum in which all write.
+**The gatherer probed for segments about 20 ms later than it was meant to, and a tide took 15 ms from its tick to its PUTs.** The changes take 36 ms off the visible p99 of one bucket on virtual time, and about 20 off that of a quorum in which all write.
 A pool gains little. Its target needs more races, and one bucket's a change of the protocol.
 
 ## The problem
