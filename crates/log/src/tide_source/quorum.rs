@@ -53,7 +53,7 @@ const MIN_PATIENCE: Duration = Duration::from_millis(100);
 
 /// The outcome of a glance.
 enum Glance {
-    Found(Tide),
+    Found(Box<Tide>),
     Missed,
     /// The place has failed, is late, or has something else in the slot.
     Failed,
@@ -256,7 +256,7 @@ impl QuorumTides {
         match unless_late(near, async { read_in(near, self.id(tide)).await.ok() }).await {
             Some((_, Some(found))) => {
                 self.last_glanced.fetch_max(tide, Relaxed);
-                Glance::Found(found)
+                Glance::Found(found.into())
             }
             Some((Held::Nothing, None)) => Glance::Missed,
             _ => Glance::Failed,
@@ -285,7 +285,7 @@ impl QuorumTides {
         timed: Option<Timed>,
     ) -> Result<Option<Tide>> {
         if let Some(Glance::Found(found)) = glanced {
-            return Ok(Some(found));
+            return Ok(Some(*found));
         }
         let pair @ [near, _] = self.pair();
         let reach = self.pace.lock().reach(tide, timed.is_some(), Instant::now());
@@ -297,7 +297,7 @@ impl QuorumTides {
             let may_have_come = !lag.is_zero() && self.pace.lock().may_come_within(tide, lag);
             let is_needless = glanced.is_some() && !may_have_come;
             match if is_needless { Glance::Missed } else { self.glance(near, tide).await } {
-                Glance::Found(found) => return Ok(Some(found)),
+                Glance::Found(found) => return Ok(Some(*found)),
                 Glance::Missed => return Ok(None),
                 Glance::Failed => {}
             }
@@ -447,7 +447,7 @@ impl SlotSource<Tide> for QuorumTides {
             let lag = witness.distance().saturating_sub(near.distance());
             wait_until(Instant::now() + lag.saturating_sub(late_by)).await;
             let found = match self.glance(near, tide).await {
-                Glance::Found(found) => Some(found),
+                Glance::Found(found) => Some(*found),
                 _ if self.is_proven(tide) => self.probe(tide, None).await?,
                 glanced => self.probe_after(Some(glanced), tide, None).await?,
             };
