@@ -79,6 +79,7 @@ The code, its tests and its reviews are all the work of language models. An *ind
 | [racing](racing.md) | Several PUTs and polls for each tide, upload windows, and signing with a kept key. |
 | [write-path](write-path.md) | From a write to its tide: a budget that buys bursts of GETs, racing segments and shorter gaps. |
 | [reading-tides](reading-tides.md) | From a stored tide to the last reader: the right margin, and bursts of requests. |
+| [first-reader](first-reader.md) | The stages of a write in each layout, a biased estimate of when to probe, and the time from a tick to its PUTs. |
 | [large-fleet](large-fleet.md) | 90 replicas with few writers: rare misses set the p99, what each request buys, and a fast path for reads. |
 | [few-writers](few-writers.md) | Writes at a few replicas, a gap that follows the rate, and rare probes of idle logs. |
 | [express](express.md) | The sessions of S3 Express One Zone. |
@@ -112,6 +113,8 @@ The code, its tests and its reviews are all the work of language models. An *ind
 | [throttling](throttling.md) | Backpressure when the store answers 503. **Partly superseded** by its own later sections, and [deadlines](deadlines.md). |
 | [flow-control](flow-control.md) | A window for each log, so that no more is saved than the tides can show. |
 | [million-rows](million-rows.md) | The walls on the way to a million row writes a second. |
+| [one-budget](one-budget.md) | One signal of shortage, and one budget for every repeated request. |
+| [waiting-readers](waiting-readers.md) | Which reads a quorum sends while its tides are late, and how they were cut. |
 | [slow-stores](slow-stores.md) | Why a store that is slow for all caused takeovers, and how the fleet now notices it. |
 | [shedding](shedding.md) | Bounded queues, and clients that hold calls back. |
 | [pushback](pushback.md) | Slowing the clients that never back off. |
@@ -253,6 +256,7 @@ These stay, because they show why a design was given up.
 | [workloads](workloads.md) | Four workloads from published studies. |
 | [stalls](stalls.md) | The stalls and slow starts of the first half hour at full scale. |
 | [sharing-cores](sharing-cores.md) | Much of the peak's latency came from how the benchmark shared its cores. A profile-guided build, and other allocators. |
+| [serving-threads](serving-threads.md) | How a busy replica comes to use its cores, with no setting. |
 | [replica-cpu](replica-cpu.md) | Where a replica's CPU time goes, and a target that was missed. |
 | [thousand-replicas](thousand-replicas.md) | A quorum and 1,000 replicas, on many machines. |
 | [three-sites](three-sites.md) | Separate machines, with the delay in the network. |

@@ -1868,3 +1868,27 @@ Every change of timing draws the scenarios' seeds anew. Each seed that then fail
 | `two_compactors_race` and `three_compactors_race` | The race begins once the replicas are ready. It had paused the first gatherer, and then expected answers from replicas that were never admitted. | It no longer covers the first second. |
 | `…is_replaced_in_time` | It is still expected to fail, and has 24 seeds, of which 4 do. | The same |
 | `test_duckdb_reads_each_field_as_a_column_of_its_type` | A Parquet export that matches no row is expected to fail, and to leave the file. | It follows the new rule. |
+
+## Clients that wait for the time
+
+A client now [sends no write before a replica has told it the time](bugs/fast_clients_clock_lets_a_retry_revive_a_row.md). These tests relied on a first write to a server that had not.
+
+| Test | What differs | Strictness |
+|---|---|---|
+| `test_failing_fast_still_settles_a_write_in_doubt` | The client writes another row before the pause. | The same |
+| `test_no_call_outlives_retry_for` | It expects `WriteUnknown` with the caller's key, and `WriteRefused` without. | The same limit for both |
+| `test_writes_beyond_the_limit_wait_unsent…` | The mock's `/readyz` tells the time. | The same |
+| `test_a_write_whose_row_was_deleted_is_not_sent_again` | An empty write is not counted. | The same for the real write |
+| `…carries_the_key_with_which_to_send_it_again`, in Python and Rust | The proxy rejects the empty write, and loses the answer to the real one. | The same |
+| `promotion_after_a_repair_stops_the_database` | It no longer begins again if `repair` gives up no tides. | Stricter |
+| `many_tides_in_a_mirror_stop_every_start` | It was expected to fail, and a test in `admin` replaces it. | 12 s of listing, on virtual time |
+
+## One budget, and a bucket's own time
+
+| Test | What differs | Strictness |
+|---|---|---|
+| `an_outage_is_waited_for_once…` | A place that refuses is down after 2,500 ms, where it was 2,700. Its first failure was at 0, and had been dated at the others' answers. | The same rule: two failures 2.5 s apart |
+| `one_failed_request_does_not_make_a_place_down` | The retry is heard after 200 ms, where it was 300, for the same reason. | The same: the place must be heard. |
+| The unit tests of push gaps, bursts, races, queues and the pool | They have the new gaps and interfaces. | The same |
+| The quorum's random runs | A place forgets beside a slow one in 30% of the runs in which one forgot. | Stricter |
+| `a_snapshot_is_made_within_16_s…` | It was expected to fail, and passes 60 of 60 seeds. | Stricter |

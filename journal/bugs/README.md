@@ -52,10 +52,13 @@ script that first showed them on real processes. Such a script gives way to a re
 | [client_skips_a_replica_that_has_just_recovered](client_skips_a_replica_that_has_just_recovered.md) | A client skipped a replica that had just recovered |
 | [clock_behind_at_the_start_delays_expiry](clock_behind_at_the_start_delays_expiry.md) | A store's clock that is behind as a gatherer starts can delay expiry for a day (open) |
 | [clock_step_refuses_writes](clock_step_refuses_writes.md) | A replica refused writes for seconds after its wall clock was set forward |
+| [closed_connections_starve_the_gatherer](closed_connections_starve_the_gatherer.md) | Writes took 20 s to show if each 503 closed its connection |
 | [cold_reads_are_refused_late](cold_reads_are_refused_late.md) | On a throttling store, some cold reads waited half a second to be refused |
 | [cold_reads_use_up_descriptors](cold_reads_use_up_descriptors.md) | Cold reads used up the file descriptors, and the replica aborted |
+| [comma_in_a_token_file_removes_limits](comma_in_a_token_file_removes_limits.md) | A comma after a token's name removed its limits |
 | [commands_abort_on_closed_output](commands_abort_on_closed_output.md) | Commands aborted if their output was closed |
 | [commands_fail_when_a_move_begins](commands_fail_when_a_move_begins.md) | `export` and `verify` failed when a compactor began to replace an emptied bucket |
+| [commands_never_end_beside_a_slightly_slow_bucket](commands_never_end_beside_a_slightly_slow_bucket.md) | `export` and `verify` never ended beside a bucket that was half a second late |
 | [commands_time_out_in_their_own_queue](commands_time_out_in_their_own_queue.md) | `verify` said that no bucket answered, on a busy machine |
 | [compact_is_forgotten_during_a_merge](compact_is_forgotten_during_a_merge.md) | `configure --compact` was forgotten during a merge |
 | [compactor_that_cannot_merge_stays](compactor_that_cannot_merge_stays.md) | A compactor whose merges all failed kept its job, and the snapshot grew without bound |
@@ -134,6 +137,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [export_gives_up_on_one_request_timeout](export_gives_up_on_one_request_timeout.md) | One `RequestTimeout` ended an export to a bucket |
 | [export_guesses_at_an_undecided_end](export_guesses_at_an_undecided_end.md) | An export or a snapshot had writes that never counted |
 | [export_ignores_later_tides](export_ignores_later_tides.md) | An export succeeded without saved writes, although the bucket showed the gap |
+| [export_leaves_out_a_slow_bucket](export_leaves_out_a_slow_bucket.md) | `export` and `snapshot create` succeeded without writes that only a slow bucket had |
 | [export_misses_a_twin](export_misses_a_twin.md) | An export lacked a segment that only a twin had |
 | [export_misses_lost_last_tide](export_misses_lost_last_tide.md) | An export lacked a saved write if the newest tide was lost |
 | [export_of_a_version_ends_at_one_timeout](export_of_a_version_ends_at_one_timeout.md) | `export --at` ended at the first read that timed out |
@@ -148,6 +152,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [far_drain_probes_in_two_rounds](far_drain_probes_in_two_rounds.md) | With a far gatherer and no LIST, strong reads timed out |
 | [far_gatherer_keeps_the_work](far_gatherer_keeps_the_work.md) | With one home, a far process won the gathering and kept it |
 | [far_gatherer_makes_healthy_answers_stale](far_gatherer_makes_healthy_answers_stale.md) | With a far gatherer, a healthy replica marked a fifth of its answers `stale` |
+| [far_mirror_is_taken_for_silent](far_mirror_is_taken_for_silent.md) | `export` called a far mirror silent, and missed a rollback |
 | [far_reader_waits_for_its_own_manifest](far_reader_waits_for_its_own_manifest.md) | A far reader waited for its own place to get a new term |
 | [far_replica_checks_its_disk_too_slowly](far_replica_checks_its_disk_too_slowly.md) | While LIST failed, a far replica spent 6 s checking its disk |
 | [far_replica_follows_a_takeover_late](far_replica_follows_a_takeover_late.md) | A far replica followed a takeover later than it had to |
@@ -158,6 +163,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [far_replica_succeeds_the_last_compactor](far_replica_succeeds_the_last_compactor.md) | A far replica took over in a quorum although near ones were healthy |
 | [far_standby_misses_each_offer](far_standby_misses_each_offer.md) | A far standby missed one offer after another |
 | [far_standby_never_swaps_the_manifest](far_standby_never_swaps_the_manifest.md) | A far replica could not take over while a compactor was publishing |
+| [fast_clients_clock_lets_a_retry_revive_a_row](fast_clients_clock_lets_a_retry_revive_a_row.md) | A client's fast clock let its retry bring a deleted row back |
 | [fast_clock_counts_twice_after_restore](fast_clock_counts_twice_after_restore.md) | A write whose key was dated ahead counted twice after a restore |
 | [fast_joiner_makes_correct_replicas_refuse](fast_joiner_makes_correct_replicas_refuse.md) | Correct replicas refuse writes while another joins a gatherer that is ahead with the store |
 | [fast_timer_counts_plain_key_twice](fast_timer_counts_plain_key_twice.md) | One machine's timer ran fast, and a write with a plain key counted twice |
@@ -166,6 +172,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [first_write_waits_twice_for_silent_replicas](first_write_waits_twice_for_silent_replicas.md) | A first write waited twice for each silent replica |
 | [flowing_download_leaves_mirror](flowing_download_leaves_mirror.md) | A large download left its mirror although its bytes flowed |
 | [forced_promotion_drops_the_imported_rows](forced_promotion_drops_the_imported_rows.md) | A forced promotion dropped the imported rows |
+| [forced_promotion_follows_tides_that_repair_gave_up](forced_promotion_follows_tides_that_repair_gave_up.md) | A forced promotion went on from tides that `repair` had given up |
 | [forced_promotion_lacks_far_more_than_a_second](forced_promotion_lacks_far_more_than_a_second.md) | A forced promotion lacked all writes since the compactor had died |
 | [foreign_segment_is_accepted_after_16_terms](foreign_segment_is_accepted_after_16_terms.md) | A segment of another history was accepted after 16 takeovers |
 | [forked_client_hangs_for_ever](forked_client_hangs_for_ever.md) | The Python client hung for ever in a forked child |
@@ -235,7 +242,9 @@ script that first showed them on real processes. Such a script gives way to a re
 | [late_pushes_double_the_puts](late_pushes_double_the_puts.md) | A fleet that was short of CPU sent twice the segments |
 | [late_second_load_doubles_counters](late_second_load_doubles_counters.md) | A late second `load` doubled counters |
 | [late_tide_sets_slow_replica_back](late_tide_sets_slow_replica_back.md) | After an outage, a late tide set a slow replica's timestamps back |
+| [late_tides_make_readers_ask_more](late_tides_make_readers_ask_more.md) | Late tides tripled the reads of a quorum |
 | [late_write_is_refused_after_a_restart](late_write_is_refused_after_a_restart.md) | A late write that creates a row was refused by every replica |
+| [late_write_revives_a_row_after_a_checked_delete](late_write_revives_a_row_after_a_checked_delete.md) | A late write brought a row back after a checked delete |
 | [limited_key_causes_takeovers](limited_key_causes_takeovers.md) | A store that limits the writes to a key caused needless takeovers |
 | [limited_token_finds_anothers_keys](limited_token_finds_anothers_keys.md) | A limited token could tell which keys another had used, and block its writes |
 | [live_query_behind_haproxy_never_finds_its_index](live_query_behind_haproxy_never_finds_its_index.md) | Behind HAProxy, a live query never found its index |
@@ -243,6 +252,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [live_query_is_wrong_after_its_token_changes](live_query_is_wrong_after_its_token_changes.md) | A live query kept rows that its token had lost |
 | [live_query_keeps_old_rows_after_its_index_changes](live_query_keeps_old_rows_after_its_index_changes.md) | A live query kept the rows of an index that had changed |
 | [load_after_a_delete_writes_nothing](load_after_a_delete_writes_nothing.md) | `load` said "Loaded" and wrote nothing |
+| [load_refuses_rows_that_import_takes](load_refuses_rows_that_import_takes.md) | `load` refuses rows that `import` takes |
 | [load_that_spans_the_upgrade_adds_twice](load_that_spans_the_upgrade_adds_twice.md) | A `load --add` that an upgrade had interrupted added its file twice |
 | [load_trusts_its_keys](load_trusts_its_keys.md) | `load` dropped increments, doubled them, or undid later writes |
 | [load_writes_part_of_a_refused_file](load_writes_part_of_a_refused_file.md) | `load` wrote part of a file that it then refused |
@@ -266,6 +276,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [lost_log_seal_shows_refused_write](lost_log_seal_shows_refused_write.md) | A refused write appeared after the store had lost a seal |
 | [lost_manifest_revives_a_quorum_that_was_given_up](lost_manifest_revives_a_quorum_that_was_given_up.md) | One lost manifest undid a forced promotion |
 | [lost_old_seal_is_never_put_back](lost_old_seal_is_never_put_back.md) | The lost seal of an old term was never put back |
+| [lost_region_is_waited_for_too_long](lost_region_is_waited_for_too_long.md) | Writes showed after 5 s when a region was lost |
 | [lost_segments_come_back_one_at_a_time](lost_segments_come_back_one_at_a_time.md) | A replica stored a row of lost segments again only one at a time |
 | [lost_snapshot_file_loses_rows](lost_snapshot_file_loses_rows.md) | One lost snapshot file lost its rows for good |
 | [lost_upload_blocks_replica](lost_upload_blocks_replica.md) | After an outage that caught a large write, its replica refused writes for 30 s more |
@@ -349,6 +360,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [promote_changes_a_database_of_format_4](promote_changes_a_database_of_format_4.md) | `places promote` left a database of format 4 that neither program could start on |
 | [promotion_after_a_repair_stops_the_database](promotion_after_a_repair_stops_the_database.md) | A promotion after a repair stopped the database |
 | [promotion_after_rollback_drops_the_mirrors_writes](promotion_after_rollback_drops_the_mirrors_writes.md) | A promotion after a rollback dropped the mirror's writes |
+| [promotion_inherits_tides_that_repair_gave_up](promotion_inherits_tides_that_repair_gave_up.md) | After a promotion, `verify` calls the tides damaged that `repair` has given up |
 | [promotion_leaves_stranded_saved_writes_behind](promotion_leaves_stranded_saved_writes_behind.md) | A promotion left the last copy of saved writes in the old home |
 | [promotion_moves_the_prefix_that_a_copy_replaced](promotion_moves_the_prefix_that_a_copy_replaced.md) | A promotion moved the prefix that a copy had replaced |
 | [promotion_races_a_move_to_a_quorum](promotion_races_a_move_to_a_quorum.md) | A promotion could freeze a home that had just become a quorum |
@@ -490,6 +502,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [second_cut_finds_no_copy](second_cut_finds_no_copy.md) | A replica that held every row lost that when its link returned briefly |
 | [second_pass_takes_the_refilled_twins](second_pass_takes_the_refilled_twins.md) | A place that was emptied twice cost a saved write |
 | [second_rebuild_counts_key_twice](second_rebuild_counts_key_twice.md) | A second repair of the tides counted a keyed write twice |
+| [second_reload_grants_what_a_cut_off_file_lacks](second_reload_grants_what_a_cut_off_file_lacks.md) | A second reload accepted a token file that was cut off |
 | [second_restore_counts_key_twice](second_restore_counts_key_twice.md) | A keyed write counted twice after a second restore |
 | [second_session_header_is_ignored](second_session_header_is_ignored.md) | A second session header was ignored |
 | [segment_in_a_silent_place_stalls_every_log](segment_in_a_silent_place_stalls_every_log.md) | A dead replica's last segments in a rolled back or slow place stopped a quorum for 90 s |
@@ -513,6 +526,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [sick_connections_are_kept](sick_connections_are_kept.md) | A replica stayed cut off after the store's endpoint had moved |
 | [silence_begins_before_last_tide](silence_begins_before_last_tide.md) | A standby that had just caught up replaced a live gatherer |
 | [silent_flood_closes_sent_requests](silent_flood_closes_sent_requests.md) | Silent connections closed a token holder's, although its request had arrived |
+| [slow_bucket_forks_the_history_at_a_takeover](slow_bucket_forks_the_history_at_a_takeover.md) | A takeover left out a bucket that answered in 2.3 s, and the history forked |
 | [slow_bucket_gets_healthy_ones_replaced](slow_bucket_gets_healthy_ones_replaced.md) | Beside a slow bucket, the compactor called two healthy ones rolled back |
 | [slow_bucket_is_left_out_early](slow_bucket_is_left_out_early.md) | A log was retired without two saved writes, which only a slow bucket had |
 | [slow_credentials_never_start](slow_credentials_never_start.md) | A replica never started if its credentials took 5 s |
@@ -535,6 +549,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [slow_replica_follows_the_store_after_outage](slow_replica_follows_the_store_after_outage.md) | After an outage, a slow replica stamped by a store that was ahead |
 | [slow_replica_slows_the_uptime](slow_replica_slows_the_uptime.md) | A replica with a slow wall clock made the uptime run slow for good |
 | [slow_store_gets_many_connections](slow_store_gets_many_connections.md) | A slow store got hundreds of new connections from each replica |
+| [slow_store_gets_more_requests](slow_store_gets_more_requests.md) | A store that stalled got up to three times its usual requests |
 | [slow_store_turns_into_takeovers](slow_store_turns_into_takeovers.md) | A store that was slow for all got more requests, and one gatherer replaced another |
 | [slow_uploads_keep_old_answers_fresh](slow_uploads_keep_old_answers_fresh.md) | Answers were called fresh while the uploads of tides were slow |
 | [slower_store_keeps_long_gaps](slower_store_keeps_long_gaps.md) | A store that had only turned slower kept the gaps long for over five seconds |
@@ -636,8 +651,10 @@ script that first showed them on real processes. Such a script gives way to a re
 | [two_items_share_one_joined_key](two_items_share_one_joined_key.md) | Two items got one joined key |
 | [two_reverts_correct_a_counter_twice](two_reverts_correct_a_counter_twice.md) | Two reverts corrected each counter twice |
 | [two_reverts_correct_a_large_rows_counter_twice](two_reverts_correct_a_large_rows_counter_twice.md) | Two reverts at once corrected the counter of a large row twice |
+| [two_slow_readers_end_each_others_huge_answers](two_slow_readers_end_each_others_huge_answers.md) | Two slow readers with one token ended each other's huge answers for ever |
 | [typescript_row_has_fields_that_nobody_wrote](typescript_row_has_fields_that_nobody_wrote.md) | In TypeScript, every row seemed to have a field called `constructor` |
 | [unchanged_since_fails_for_a_row_that_did_not_change](unchanged_since_fails_for_a_row_that_did_not_change.md) | `unchanged_since` was false for a row that had not changed |
+| [unchanged_since_misses_increments_that_cancel](unchanged_since_misses_increments_that_cancel.md) | `unchanged_since` missed later increments that added up to 0 |
 | [unclosed_event_loops_leak_descriptors](unclosed_event_loops_leak_descriptors.md) | An `AsyncClient` kept every event loop that was never closed |
 | [undo_of_a_promotion_loses_writes](undo_of_a_promotion_loses_writes.md) | Undoing a promotion lost writes, and said that nothing was lost |
 | [uneven_latency_is_taken_for_a_queue](uneven_latency_is_taken_for_a_queue.md) | Uneven latency was taken for a queue |

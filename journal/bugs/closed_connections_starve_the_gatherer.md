@@ -8,6 +8,6 @@
 
 **Fix.** An answer that closes its connection earns a token for a new one, since that adds no load. Writes then show after 1.1 s, and at worst after 3.6.
 
-**Test.** `a_store_that_throttles_gets_a_new_connection_for_each_that_it_closes`, in `bucket/src/client/pool/budget.rs`.
+**Test.** `a_store_that_throttles_gets_a_new_connection_for_each_that_it_closes`, in `bucket/src/client/pool/budget.rs`, and `testing/known-bugs/fixed/throttling_that_closes_connections_starves_the_gatherer.py`.
 
 **Cost.** Such a store gets a handshake for each 503.
