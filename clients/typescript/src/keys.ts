@@ -93,10 +93,11 @@ export class Keys {
       home.forget();
       return;
     }
-    // The answer may have waited to be read, so keep an offset that it does not contradict.
+    // The answer may have waited to be read, so keep a recent offset that it does not contradict.
     const lowestMs = 1000 * hints.clock - performance.now();
     const highestMs = 1000 * hints.clock - sentMs;
-    this.#offsetMs = Math.min(Math.max(this.#offsetMs ?? lowestMs, lowestMs), highestMs);
+    const recentMs = sentMs - this.#takenMs < MAX_READING_AGE_MS ? this.#offsetMs : undefined;
+    this.#offsetMs = Math.min(Math.max(recentMs ?? lowestMs, lowestMs), highestMs);
     this.#wallOffsetMs = Date.now() - performance.now();
     this.#takenMs = performance.now();
     home.observe(hints.home);

@@ -156,8 +156,9 @@ impl Keys {
         let clock = hints.clock.and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
         if let (Some(clock), Some(home)) = (clock, hints.home) {
             let mut state = self.state();
-            // The answer may have waited to be read, so keep a time that it does not contradict.
-            let known = state.clock.map_or(clock, Reading::now);
+            // The answer may have waited to be read, so keep a recent time that it does not contradict.
+            let recent = state.clock.filter(|it| sent - it.monotonic < MAX_READING_AGE);
+            let known = recent.map_or(clock, Reading::now);
             let clock = known.clamp(clock, clock.saturating_add(sent.elapsed()));
             state.clock =
                 Some(Reading { clock, monotonic: Instant::now(), wall: SystemTime::now() });
@@ -201,6 +202,18 @@ mod tests {
         assert!(keys.has_clock());
         tokio::time::advance(MAX_READING_AGE).await;
         assert!(!keys.has_clock());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_answer_does_not_confirm_an_old_time() {
+        let keys = Keys::new(1);
+        keys.record_hints(0, Hints { clock: Some(1000.0), home: Some(7) }, Instant::now());
+        // This machine counts 50 s while the replicas count 40, and then waits 5 s for an answer.
+        tokio::time::advance(Duration::from_secs(50)).await;
+        let sent = Instant::now();
+        tokio::time::advance(Duration::from_secs(5)).await;
+        keys.record_hints(0, Hints { clock: Some(1045.0), home: Some(7) }, sent);
+        assert!(make(&keys).starts_with("tidemark:1045."), "{}", make(&keys));
     }
 
     #[test]

@@ -226,7 +226,10 @@ impl Places {
             result = &mut far => match result {
                 Err(error @ Error::Unreachable(_)) => judge(near.await).or(Err(error)),
                 result => {
-                    timely.inspect(|&sent| mirror.record_read(sent, Some(&late())));
+                    match timely {
+                        Some(sent) => mirror.record_read(sent, Some(&late())),
+                        None => self.home().note_repeat_won(),
+                    }
                     result
                 }
             },

@@ -98,9 +98,11 @@ class Keys:
     def learn(self, replica: int, answer: dict[str, Any], sent: float) -> None:
         """Notes an answer from `replica`. A replica with no log yet may not know the time."""
         if "clock" in answer and "home" in answer:
-            # The answer may have waited to be read, so keep an offset that it does not contradict.
+            # The answer may have waited to be read, so keep a recent offset that it does not
+            # contradict.
             lowest, highest = (float(answer["clock"]) - at for at in (time.monotonic(), sent))
-            known = lowest if self._reading is None else self._reading.offset
+            last = self._reading
+            known = last.offset if last and sent - last.taken < MAX_READING_AGE else lowest
             offset = min(max(known, lowest), highest)
             self._reading = _Reading(offset, time.time() - time.monotonic(), time.monotonic())
             self._homes[replica].observe(int(answer["home"]))

@@ -120,8 +120,20 @@ pub(super) async fn wait_for_checked_deletes<F>(
     request: &WriteRequest<'_, F>,
     ops: &[Op],
 ) -> Result<(), Error> {
+    match request.tested {
+        Tested::NotDeleted => wait_for_earlier_intents(shared, request, ops).await,
+        _ => Ok(()),
+    }
+}
+
+/// Waits until the tides have decided the checked deletes of the rows of `ops` that began before their arrival.
+pub(super) async fn wait_for_earlier_intents<F>(
+    shared: &Shared,
+    request: &WriteRequest<'_, F>,
+    ops: &[Op],
+) -> Result<(), Error> {
     match &request.arrival.held {
-        Some(held) if held.may_follow_checked_delete && request.tested == Tested::NotDeleted => {
+        Some(held) if held.may_follow_checked_delete => {
             Box::pin(wait_for_deletes(shared, ops, held.header.tide, request.stamp_by)).await
         }
         _ => Ok(()),

@@ -18,10 +18,11 @@ use tidemark_crdt::{
 use super::KeyedAttempt;
 use super::step::Step;
 use crate::Error;
+use crate::drain::drain;
 use crate::rows::{TideSummary, Wanted, check_existence, search_old_tides};
 use crate::state::{State, Times};
 use crate::write::WriteRequest;
-use crate::write::intents::had_intent;
+use crate::write::intents::{had_intent, wait_for_earlier_intents};
 
 /// The deletes of an attempt's rows that came clearly after its write's first sending, and that no
 /// token covers.
@@ -106,9 +107,19 @@ impl KeyedAttempt<'_> {
             return Ok(Some(Step::SearchOldTides(Unlisted { upto, known })));
         }
         let deletes = self.ops.iter().any(|op| op.change == Change::Delete);
-        let is_current = self.has_drained || self.has_caught_up;
-        let may_miss_one = || arrived_late && deletes || changed.iter().any(|row| has_intent(row));
-        Ok((!is_current && may_miss_one()).then_some(Step::CatchUp))
+        let may_miss_one = || {
+            arrived_late && deletes && !self.has_drained || changed.iter().any(|it| has_intent(it))
+        };
+        Ok((!self.has_caught_up && may_miss_one()).then_some(Step::CatchUp))
+    }
+
+    /// Waits until the replica has every delete that the write could undo. A checked one that is in progress
+    /// may be stamped after a drain, and still be gathered before the write.
+    pub(super) async fn catch_up<F>(&mut self, request: &WriteRequest<'_, F>) -> Result<(), Error> {
+        wait_for_earlier_intents(self.shared, request, &self.ops).await?;
+        drain(self.shared, request.stamp_by).await?;
+        self.has_caught_up = true;
+        Ok(())
     }
 
     /// Looks for the deletes that the replica's list lacks.
