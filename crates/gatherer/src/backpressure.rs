@@ -18,6 +18,8 @@ use tokio::time::Instant;
 const REPORT_TTL: Duration = Duration::from_secs(1);
 /// Reports that the store is slow for all count for this long, since the next ones wait in that store.
 const SLOW_FOR_ALL_TTL: Duration = Duration::from_secs(3);
+/// They count no longer once fewer than one report in this many says so.
+const STILL_SLOW_ONE_IN: usize = 4;
 /// The gap stretches when more than one live log in this many is short of CPU, and more than one in
 /// all.
 const SHORT_OF_CPU_ONE_IN: usize = 8;
@@ -104,13 +106,18 @@ impl Backpressure {
     }
 
     /// A store that is very slow lets no report through. So the gatherer's own requests prolong what the
-    /// replicas have reported, but only while no report says otherwise.
+    /// replicas have reported, but only while no report says otherwise. Once both are in time again, there
+    /// is nothing to wait for.
     fn judge_slowness(&mut self, now: Instant) {
         let count = self.reports.values().filter(|it| it.0 & SendTiming::QUEUEING != 0).count();
         let is_reported = count > (self.reports.len() / 2).max(1);
         let goes_on = self.is_store_slow_for_all() && self.is_slow && count == self.reports.len();
+        let is_over = !self.is_slow && STILL_SLOW_ONE_IN * count < self.reports.len();
         if is_reported || goes_on {
             self.slow_for_all_at = Some(now);
+        } else if is_over && self.is_store_slow_for_all() {
+            // A process calls its answers late until none has been so for longer than `RELAX_INTERVAL`.
+            (self.slow_for_all_at, self.relax_at) = (None, now);
         }
     }
 
