@@ -117,24 +117,11 @@ impl Bucket {
         Self { patience: Patience::Periodic, ..self.clone() }
     }
 
-    /// Waits until a check that safety needs may send so many `reads`. That takes no time unless the store
-    /// is short, and is never refused.
-    pub async fn wait_for_turn(&self, reads: u32) {
-        if self.is_short() {
-            let unpaid = (0..reads).filter(|_| !self.try_repeat(Priority::Check)).count();
-            self.take_turns(unpaid as u32).await;
-        }
-    }
-
-    async fn take_turns(&self, count: u32) {
-        if count == 0 {
-            return;
-        }
+    async fn wait_for_turn(&self) {
         let (mut last_turn, now) = (self.shared.sender.check_turn.lock().await, Instant::now());
-        if self.is_short() {
-            let pace = self.pace(Priority::Check).unwrap_or(CHECK_READ_INTERVAL);
+        if let Some(pace) = self.pace(Priority::Check) {
             let burst = if pace == CHECK_READ_INTERVAL { CHECK_BURST } else { 0 };
-            let turn = now.checked_sub(burst * pace).unwrap_or(now).max(*last_turn) + count * pace;
+            let turn = now.checked_sub(burst * pace).unwrap_or(now).max(*last_turn) + pace;
             sleep_until(turn).await;
             *last_turn = turn;
         }
@@ -148,7 +135,7 @@ impl Bucket {
         let mut first_sent = None;
         loop {
             if self.patience == Patience::Periodic && self.pace(Priority::Check).is_some() {
-                self.take_turns(1).await;
+                self.wait_for_turn().await;
             }
             let deadline = *first_sent.get_or_insert_with(Instant::now) + MAX_RETRY_TIME;
             let may_repeat = || self.patience != Patience::Usual && Instant::now() < deadline;

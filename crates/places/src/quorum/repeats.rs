@@ -1,4 +1,4 @@
-//! When a late request may go to a further place, and when a check may go to all.
+//! When a late request may go to a further place.
 //!
 //! To leave a place that is [silent](super::place), or that alone has stopped, is free, since that only
 //! moves the load. Any other repeat is charged to the budget of the place that gets it.
@@ -6,7 +6,6 @@
 //! This delays only the asking. A place is judged from the time at which it was asked, so no wait here
 //! makes one late or down.
 
-use futures::future::join_all;
 use tidemark_bucket::Priority;
 use tidemark_bucket::timing::{LATE_MARGIN, REPEAT_POLL_INTERVAL};
 use tokio::time::sleep;
@@ -41,14 +40,6 @@ impl Quorum {
     fn has_stopped_alone(&self, place: &Place) -> bool {
         let stopped_from = place.last_answer().map(|at| at + LATE_MARGIN);
         self.places().iter().any(|it| it.last_answer() > stopped_from)
-    }
-
-    /// Waits until a check that safety needs may send so many `reads` to each place. Call it before the
-    /// requests, and not inside one. One place that is short delays no check.
-    pub async fn wait_for_turn(&self, reads: u32) {
-        if self.is_short() {
-            join_all(self.places().iter().map(|it| it.bucket().wait_for_turn(reads))).await;
-        }
     }
 }
 
