@@ -274,6 +274,18 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn the_gap_shrinks_at_once_when_the_gatherer_and_most_replicas_are_answered_in_time() {
+        for (is_slow, affected, shrinks) in [(false, 7, true), (false, 8, false), (true, 0, false)]
+        {
+            let mut backpressure = Backpressure::new(SendTiming::default());
+            run(&mut backpressure, 1000, SendTiming::QUEUEING, 30).await;
+            backpressure.is_slow = is_slow;
+            let gap = run(&mut backpressure, 200, SendTiming::QUEUEING, affected).await;
+            assert_eq!(gap < MAX_STRETCHED_GAP, shrinks, "{is_slow}, {affected}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn the_next_gatherer_keeps_the_stretched_gap() {
         let last =
             SendTiming { gap_ms: 320, pressure: SendTiming::THROTTLED, ..SendTiming::default() };
