@@ -24,8 +24,8 @@ pub(super) struct Health {
     pulled_at: Option<Instant>,
     /// The last such time that follows `current_at` with no gap over [`MAX_PULL_GAP`].
     followed_until: Option<Instant>,
-    /// When the first tide of a term last came soon after a pull.
-    new_term_at: Option<Instant>,
+    /// When a tide that stands in for a pull last came soon after a true one.
+    stand_in_at: Option<Instant>,
     started: Instant,
     last_tick: Instant,
     /// The last tick of each [serving thread](crate::admission::cpu::serving_thread).
@@ -44,7 +44,7 @@ impl Health {
             current_at: None,
             pulled_at: None,
             followed_until: None,
-            new_term_at: None,
+            stand_in_at: None,
             started: now,
             last_tick: now,
             thread_ticks: vec![now],
@@ -57,7 +57,7 @@ impl Health {
     /// Records that the tides applied were all that existed at `current_at`, which must allow for
     /// [`Self::missed_by_timer`].
     pub fn record_pull(&mut self, current_at: Option<Instant>, pulled_at: Option<Instant>) {
-        self.new_term_at = self.new_term_at.filter(|_| self.missed.is_zero());
+        self.stand_in_at = self.stand_in_at.filter(|_| self.missed.is_zero());
         let last = self.followed_until().max(current_at);
         let next = pulled_at.filter(|&at| last.is_some_and(|last| at - last <= MAX_PULL_GAP));
         self.followed_until = last.max(next);
@@ -81,14 +81,14 @@ impl Health {
 
     /// Whether the replica has looked for the next tide recently enough to take writes (rule W7).
     pub fn has_pulled_lately(&self, now: Instant) -> bool {
-        self.is_recent(self.current_at.max(self.pulled_at).max(self.new_term_at), now)
+        self.is_recent(self.current_at.max(self.pulled_at).max(self.stand_in_at), now)
     }
 
-    /// Records the first tide of a term. A far replica then needs several round trips to read the term's
-    /// backlog and to verify a 404, so the tide gives it the time that a pull does.
-    pub fn record_new_term(&mut self, now: Instant) {
+    /// Records a tide after which the replica needs several long round trips to read a backlog and to
+    /// verify a 404. The tide gives it the time that a pull does.
+    pub fn record_stand_in(&mut self, now: Instant) {
         if self.is_recent(self.current_at.max(self.pulled_at), now) {
-            self.new_term_at = Some(now);
+            self.stand_in_at = Some(now);
         }
     }
 
@@ -183,11 +183,11 @@ mod tests {
     }
 
     #[test]
-    fn a_new_term_stands_in_for_a_pull_only_soon_after_one() {
+    fn a_tide_stands_in_for_a_pull_only_soon_after_one() {
         let start = Instant::now();
         let (mut health, at) = (Health::new(start), |s| start + Duration::from_secs(s));
         health.record_pull(Some(at(0)), None);
-        [2, 4].into_iter().for_each(|second| health.record_new_term(at(second)));
+        [2, 4].into_iter().for_each(|second| health.record_stand_in(at(second)));
         assert!(health.has_pulled_lately(at(5)) && !health.has_pulled_lately(at(6)));
         assert_eq!(health.followed_until(), Some(at(0)));
 
