@@ -15,7 +15,7 @@ The gatherer's conclusion that the store was [slow for all](slow-stores.md) stay
 - A timely answer earns a tenth of a token, and lasting 503s take all tokens away.
 - A repeat that wins earns two. So a gatherer of whose requests a third hang can go on hedging, with no exception for it.
 - A repeat is *blind* unless a later request has overtaken its original. A store that has stopped gets two of those, and then two a second. So an outage uses up no tokens, and they pay for the lost requests afterwards.
-- The spare tokens limit a race's bytes, and a slow race halves them. That was the allowance.
+- The spare tokens limit a race's bytes, and a slow race halves them. A second limit begins at zero, grows by 8 KiB with each timely answer, and is halved too.
 - To leave a place is free once it is silent, or once another has answered 300 ms after it last did.
 - In a shortage a check takes tokens or waits for its turn. It does so before it asks, so the wait makes no place late or down.
 
@@ -48,6 +48,7 @@ The lag then stayed above twice the usual for up to 7 s after the stalls, since 
 
 ## What failed
 
+- **Limiting races by the tokens alone.** A new process has six spare ones, so its first large tide was sent up to three times at once. On links of 100 kB a second that got the gatherer replaced, again and again. A write of 340 kB was late in 47 of 48 runs, and one of 1 MB in 5. With the second limit, none of 48 is.
 - **Deleting the erratic store** cost a healthy fleet 40 to 85 ms. It stays, and needs room in the budget.
 - **Moving for free only from a silent place.** A silence takes over a second to show, and the third place has earned few tokens. With `region cut site us-east` the slowest write took 2.4 s, where it had taken 1.3. With the comparison of the last answers it takes 1.3 again.
 - **Letting any shortage hold back all that 503s did.** With one slow place, strong reads took 7 s, since their drains no longer asked the owners. Drains and joins now give way only to 503s. So do listings and scrubs, which a bad link would postpone for ever.

@@ -25,11 +25,16 @@ const FREE_INTERVAL: Duration = Duration::from_millis(500);
 /// The extra requests of one race may carry this many bytes for each spare token, up to the maximum.
 const BYTES_PER_TOKEN: f64 = 81_920.0;
 const MAX_RACE_BYTES: usize = 2 << 20;
+/// The first tokens say nothing about the link, and nor do those of a hedge that wins. So each timely answer
+/// also raises a second limit on those bytes by this much, from zero.
+const RACE_BYTES_PER_ANSWER: usize = 8 << 10;
 
 /// The budget of one client's reads, or of its writes.
 #[derive(Clone)]
 pub(super) struct RepeatBudget {
     tokens: f64,
+    /// See [`RACE_BYTES_PER_ANSWER`].
+    earned_race_bytes: usize,
     last_repeat: Option<Instant>,
     /// The blind repeats that have had no timely answer, and when the last was sent.
     blind: Option<(u32, Instant)>,
@@ -39,12 +44,19 @@ pub(super) struct RepeatBudget {
 
 impl RepeatBudget {
     pub fn new() -> Self {
-        Self { tokens: FIRST_TOKENS, last_repeat: None, blind: None, quick_sent: None }
+        Self {
+            tokens: FIRST_TOKENS,
+            earned_race_bytes: 0,
+            last_repeat: None,
+            blind: None,
+            quick_sent: None,
+        }
     }
 
     /// Notes a timely answer to a request that was `sent`, and is one of so many `recent_answers`.
     pub fn on_timely_answer(&mut self, sent: Instant, recent_answers: f64) {
         self.blind.take_if(|(_, last)| sent >= *last);
+        self.earned_race_bytes = MAX_RACE_BYTES.min(self.earned_race_bytes + RACE_BYTES_PER_ANSWER);
         self.earn(TOKENS_PER_ANSWER, MAX_TOKENS.max(recent_answers * TOKENS_PER_ANSWER));
     }
 
@@ -71,6 +83,7 @@ impl RepeatBudget {
     /// Notes that a race was slow. Its extra bytes may have filled the link.
     pub fn on_slow_race(&mut self) {
         self.tokens -= self.spare() / 2.0;
+        self.earned_race_bytes /= 2;
     }
 
     /// Whether a request that was last `sent` then may be repeated `now`. If so, that is charged.
@@ -100,7 +113,7 @@ impl RepeatBudget {
 
     /// The bytes that the extra requests of one race may carry.
     pub fn race_bytes(&self) -> usize {
-        MAX_RACE_BYTES.min((self.spare() * BYTES_PER_TOKEN) as usize)
+        self.earned_race_bytes.min((self.spare() * BYTES_PER_TOKEN) as usize)
     }
 
     fn spare(&self) -> f64 {
@@ -157,6 +170,15 @@ mod tests {
         assert!(!budget.has_room());
         budget.on_quick_answer(back);
         assert_eq!((0..99).filter(|_| budget.take(true, lost, back)).count(), 10);
+    }
+
+    #[test]
+    fn only_timely_answers_let_a_race_carry_bytes() {
+        let mut budget = RepeatBudget::new();
+        budget.on_win();
+        assert_eq!(budget.race_bytes(), 0);
+        (0..10).for_each(|_| budget.on_timely_answer(Instant::now(), 0.0));
+        assert_eq!(budget.race_bytes(), 10 * RACE_BYTES_PER_ANSWER);
     }
 
     #[test]
