@@ -133,6 +133,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [exact_number_breaks_statistics](exact_number_breaks_statistics.md) | An `ExactNumber` did not work wherever a float did |
 | [expire_sets_early_deadline](expire_sets_early_deadline.md) | `expire` set an early deadline although one clock was right |
 | [expiry_stops_while_delete_fails](expiry_stops_while_delete_fails.md) | No row expired while the store refused DELETE |
+| [export_begun_during_a_move_never_ends](export_begun_during_a_move_never_ends.md) | An export that began during a move never ends beside a slow bucket |
 | [export_fails_at_a_damaged_tide_with_a_copy](export_fails_at_a_damaged_tide_with_a_copy.md) | `export` failed at a damaged tide whose copy was intact |
 | [export_gives_up_on_one_request_timeout](export_gives_up_on_one_request_timeout.md) | One `RequestTimeout` ended an export to a bucket |
 | [export_guesses_at_an_undecided_end](export_guesses_at_an_undecided_end.md) | An export or a snapshot had writes that never counted |
@@ -160,6 +161,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [far_replica_never_looks_ahead](far_replica_never_looks_ahead.md) | A far replica whose GETs all hit refused writes for seconds |
 | [far_replica_replays_too_long](far_replica_replays_too_long.md) | A far replica needed 16 s to read a minute of tides |
 | [far_replica_restores_a_tide_too_slowly](far_replica_restores_a_tide_too_slowly.md) | A far replica refused writes while it restored a damaged tide |
+| [far_replica_stops_late_after_a_rollback](far_replica_stops_late_after_a_rollback.md) | A far replica of a small fleet ran on for over 10 s after a rollback |
 | [far_replica_succeeds_the_last_compactor](far_replica_succeeds_the_last_compactor.md) | A far replica took over in a quorum although near ones were healthy |
 | [far_standby_misses_each_offer](far_standby_misses_each_offer.md) | A far standby missed one offer after another |
 | [far_standby_never_swaps_the_manifest](far_standby_never_swaps_the_manifest.md) | A far replica could not take over while a compactor was publishing |
@@ -196,7 +198,9 @@ script that first showed them on real processes. Such a script gives way to a re
 | [google_keeps_old_generation](google_keeps_old_generation.md) | On Google's store, a process could become unable to swap the manifest |
 | [half_a_seal_costs_two_timeouts](half_a_seal_costs_two_timeouts.md) | Half a seal costs a far replica two timeouts |
 | [half_blind_gatherer_stays](half_blind_gatherer_stays.md) | A gatherer that could not read the logs stayed in office, and no write spread |
+| [half_hung_mirror_stalls_cold_reads](half_hung_mirror_stalls_cold_reads.md) | Cold reads took seconds beside a mirror that answered half of them |
 | [half_surrogate_hashes_like_its_text](half_surrogate_hashes_like_its_text.md) | Two different keyed writes could pass for one |
+| [half_working_bucket_is_never_down](half_working_bucket_is_never_down.md) | Takeovers and commands crawl beside a bucket that fails most requests |
 | [handover_waits_out_long_gaps](handover_waits_out_long_gaps.md) | A handover just after throttling stopped the tides for 1.5 s |
 | [hangup_kills_replica](hangup_kills_replica.md) | SIGHUP killed a server |
 | [healed_copy_replaces_a_seal](healed_copy_replaces_a_seal.md) | A damaged copy became readable again before the winner of its slot had replaced it |

@@ -8,6 +8,8 @@
 
 **Fix.** In all three libraries, the first key waits for a replica's answer, as one after a sleep did already. The special cases for that are gone. A time that was told over 30 s ago is asked for again.
 
+An independent test of that fix found that a slow answer then confirmed the old time, since it did not contradict it. An old time is now dropped (`a_slow_answer_does_not_confirm_an_old_time`).
+
 **Tests.** `test_no_first_key_is_sent_while_the_replica_is_silent`, and `the_time_must_be_told_again_after_a_while` in `client`. Also `fixed/idle_clients_drift_lets_a_retry_revive_a_row.py`.
 
 **Cost.** A write after 30 s without one first asks `/readyz`. If no replica answers, such a write is never sent, and ends as refused where it ended as unknown.

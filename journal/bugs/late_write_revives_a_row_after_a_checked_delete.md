@@ -6,9 +6,11 @@
 
 **Cause.** That replica lacked the delete's tide. The rule for late writes left a delete that the write has not seen to the join, but a checked delete overrules nothing.
 
-**Fix.** Every replica knows a checked delete's intent before the delete is saved. A write that arrives late, while one of its rows has an intent, now waits for a drain, and is refused for a delete of that row which it has not seen (rule W10d).
+**Fix.** Every replica knows a checked delete's intent before the delete is saved. A write that arrives late, while one of its rows has an intent, now waits for that delete's verdict and for a drain, and is refused for a delete of that row which it has not seen (rule W10d).
 
-**Test.** `a_late_write_brings_no_row_back_at_a_replica_that_lacks_the_checked_delete`.
+The first fix waited only for the drain. An independent test of it brought back 17 of 36 rows, since the delete can be stamped after that drain.
+
+**Tests.** `a_late_write_brings_no_row_back_at_a_replica_that_lacks_the_checked_delete`, and `fixed/late_write_races_a_checked_delete_and_revives_the_row.py`.
 
 **Cost.** Such a write waits for the gatherer. So does any late write at a replica that has just started, until the tidemark has passed its snapshot.
 

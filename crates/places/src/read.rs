@@ -209,7 +209,7 @@ impl Places {
                     || has_failed.load(Relaxed)
                     || mirror.health.lock().silence.is_silent()
             };
-            while !is_free() && !self.home().try_repeat(Priority::ColdRead) {
+            while !is_free() && !self.home().try_repeat_of(Priority::ColdRead, sent) {
                 sleep(REPEAT_POLL_INTERVAL).await;
             }
             far(reason).await

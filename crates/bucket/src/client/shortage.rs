@@ -87,17 +87,22 @@ impl Bucket {
 
     /// Whether this store may get a read of this `priority` that repeats another. If so, that is charged.
     pub fn try_repeat(&self, priority: Priority) -> bool {
-        self.take_token(Direction::Reads, priority == Priority::Log)
+        self.try_repeat_of(priority, Instant::now())
+    }
+
+    /// The same for a read that another store has had since it was `sent`. A quick answer of this one since
+    /// then shows that it has not stopped too.
+    pub fn try_repeat_of(&self, priority: Priority, sent: Instant) -> bool {
+        self.take_token(Direction::Reads, priority == Priority::Log, sent)
     }
 
     /// The same for a write.
     pub fn try_repeat_write(&self) -> bool {
-        self.take_token(Direction::Writes, true)
+        self.take_token(Direction::Writes, true, Instant::now())
     }
 
-    fn take_token(&self, direction: Direction, delays_writes: bool) -> bool {
-        let now = Instant::now();
-        self.shared.sender.monitor().repeats(direction).take(delays_writes, now, now)
+    fn take_token(&self, direction: Direction, delays_writes: bool, sent: Instant) -> bool {
+        self.shared.sender.monitor().repeats(direction).take(delays_writes, sent, Instant::now())
     }
 
     /// Notes that a read which repeats another has been answered before that one.
