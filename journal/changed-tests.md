@@ -1880,7 +1880,6 @@ A client now [sends no write before a replica has told it the time](bugs/fast_cl
 | `test_writes_beyond_the_limit_wait_unsent…` | The mock's `/readyz` tells the time. | The same |
 | `test_a_write_whose_row_was_deleted_is_not_sent_again` | An empty write is not counted. | The same for the real write |
 | `…carries_the_key_with_which_to_send_it_again`, in Python and Rust | The proxy rejects the empty write, and loses the answer to the real one. | The same |
-| `promotion_after_a_repair_stops_the_database` | It no longer begins again if `repair` gives up no tides. | Stricter |
 | `many_tides_in_a_mirror_stop_every_start` | It was expected to fail, and a test in `admin` replaces it. | 12 s of listing, on virtual time |
 
 ## One budget, and a bucket's own time
@@ -1889,6 +1888,9 @@ A client now [sends no write before a replica has told it the time](bugs/fast_cl
 |---|---|---|
 | `an_outage_is_waited_for_once…` | A place that refuses is down after 2,500 ms, where it was 2,700. Its first failure was at 0, and had been dated at the others' answers. | The same rule: two failures 2.5 s apart |
 | `one_failed_request_does_not_make_a_place_down` | The retry is heard after 200 ms, where it was 300, for the same reason. | The same: the place must be heard. |
-| The unit tests of push gaps, bursts, races, queues and the pool | They have the new gaps and interfaces. | The same |
+| The unit tests of push gaps, bursts, races and the pool | They have the new gaps and interfaces. That a new client does not race is now a test in `repeats.rs`. | The same |
+| The unit tests in `queueing.rs` | They say themselves which answers are late. | Looser: the threshold is now tested only through `monitor.rs`. |
 | The quorum's random runs | A place forgets beside a slow one in 30% of the runs in which one forgot. | Stricter |
 | `a_snapshot_is_made_within_16_s…` | It was expected to fail, and passes 60 of 60 seeds. | Stricter |
+
+A second reader went through the tests of this section and the one before. Two weaker tests were restored, and the row on `queueing.rs` is theirs.

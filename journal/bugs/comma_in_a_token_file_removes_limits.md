@@ -6,8 +6,8 @@
 
 **Cause.** The name took all up to the next space. Only a comment was searched for a swallowed limit.
 
-**Fix.** A line is refused if its token, or the value of any option, has `table=` or `prefix=` in it.
+**Fix.** A line is refused if its token, or the value of any option, has `table=` or `prefix=` in it, in either case. In a prefix that counts only after a comma or semicolon, since keys can have those words.
 
 **Test.** `a_bad_line_is_named_but_not_quoted` in `access`.
 
-**Cost.** A token, name or prefix can no longer contain those two words with their `=`.
+**Cost.** A token or name can no longer contain those two words with their `=`.

@@ -153,8 +153,14 @@ fn parse_line(words: &[&str]) -> Result<(TokenHash, Entry)> {
         let name = OPTIONS[index];
         ensure!(!value.is_empty(), "`{name}=` is empty; give it a value, or leave it out");
         ensure!(!is_quoted(value), "the value of `{name}=` is in quotes; remove them");
+        // A key may have those words, as `db=1/table=orders/` does.
+        let checked = if name == "prefix" {
+            value.split_once([',', ';']).unwrap_or_default().1
+        } else {
+            value
+        };
         ensure!(
-            !has_limit(value),
+            !has_limit(checked),
             "the value of `{name}=` has another option in it; put a space between the two"
         );
         ensure!(values[index].replace(value).is_none(), "`{name}=` is given twice");
@@ -174,7 +180,8 @@ fn option(word: &str) -> Option<(usize, &str)> {
 
 /// Whether `text` has an option that would limit a token, if it were a word of its own.
 fn has_limit(text: &str) -> bool {
-    text.contains("prefix=") || text.contains("table=")
+    let text = text.to_ascii_lowercase();
+    ["prefix=", "table=", "tables="].iter().any(|option| text.contains(option))
 }
 
 fn is_quoted(word: &str) -> bool {
@@ -193,6 +200,12 @@ mod tests {
     fn parse(text: &str) -> (Entries, Result<()>) {
         let Parsed { entries, result, .. } = super::parse(text, true);
         (entries, result)
+    }
+
+    #[test]
+    fn a_prefix_may_have_an_options_name() {
+        let (entries, result) = parse("read secret prefix=db=1/table=orders/\n");
+        assert!(result.is_ok() && entries.values().all(|(_, it)| it.scope.is_limited()));
     }
 
     #[test]
@@ -255,6 +268,7 @@ mod tests {
             ("read secret prefix=\"a b\"", "in quotes"),
             ("read secret prefix=a prefix=b", "twice"),
             ("read secret name=a,table=t,prefix=a/", "another option"),
+            ("read secret name=a,Tables=t", "another option"),
             ("read secret prefix=a/;table=t", "another option"),
             ("read secret,prefix=a/", "an option in it"),
             ("read secret name=Acme #12 prefix=acme/", "after a `#`"),

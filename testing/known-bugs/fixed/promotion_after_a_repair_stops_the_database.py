@@ -20,7 +20,8 @@ if not os.environ.get("CONTROL"):
         if "tide" in key or "cuts" in key:
             rig.lose(key)
 done = rig.say("repair", "--bucket", HOME, "--accept-loss")
-premise(done.returncode == 0, "`repair` succeeds")
+has_given_up = "Lost: tides" in done.stdout or os.environ.get("CONTROL")
+premise(done.returncode == 0 and has_given_up, "`repair` gives up tides")
 compactor.start()
 saved |= save(replica.start().ready(60), "late", 20)
 time.sleep(3)

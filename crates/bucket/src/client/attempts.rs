@@ -219,7 +219,7 @@ impl Running {
         }
         watched.has_failed = true;
         // An attempt may time out because it has waited for its connection.
-        if !has_inner && !(is_timeout && is_timely) {
+        if !(has_inner || is_timeout && is_timely) {
             let (count, similar) = (u32::from(!is_reported), Some(Similar(attempt.class)));
             let new = Misses { from: now, to: since, noticed: now, count, similar };
             watched.failures = Some(watched.failures.map_or(new, |old| old.joined(new)));
