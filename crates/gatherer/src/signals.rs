@@ -179,6 +179,26 @@ pub(crate) async fn read_signs_of_life(
     count.is_none().then_some([one, other])
 }
 
+/// Reads the heartbeat for `slot` at this `interval`, for ever. Keeps the latest in `seen`, with the time
+/// at which it was first read.
+pub(crate) async fn follow_heartbeat(
+    bucket: Bucket,
+    slot: TideId,
+    interval: Duration,
+    seen: watch::Sender<Option<(u32, Instant)>>,
+) {
+    loop {
+        if let Ok(Some(heartbeat)) = read(&bucket, ObjectKey::Heartbeat(slot.tide, slot.term)).await
+        {
+            let silent_ms = heartbeat & !SLOW_MARK;
+            if seen.borrow().is_none_or(|(last, _)| last != silent_ms) {
+                seen.send_replace(Some((silent_ms, Instant::now())));
+            }
+        }
+        sleep(interval).await;
+    }
+}
+
 /// A damaged signal counts as absent.
 async fn read(bucket: &Bucket, key: ObjectKey) -> Result<Option<u32>> {
     Ok(bucket.get(key).await?.and_then(|bytes| Some(Signal::decode(key, &bytes).ok()?.0)))

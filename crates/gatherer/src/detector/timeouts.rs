@@ -9,7 +9,8 @@ use tidemark_bucket::Nonce;
 use tidemark_bucket::format::{Role, SendTiming};
 use tidemark_bucket::timing::{
     COMPACTOR_HEAD_START, COMPACTOR_TAKEOVER_TIMEOUT, HEARTBEAT_TIDE_INTERVAL, MAX_DOUBLED_TIMEOUT,
-    MAX_TAKEOVER_STAGGER, MIN_REPLICA_SILENCE, MIN_TIDE_GAP, REPLICA_TAKEOVER_TIMEOUT,
+    MAX_PROBE_INTERVAL, MAX_TAKEOVER_STAGGER, MIN_REPLICA_SILENCE, MIN_TIDE_GAP,
+    REPLICA_TAKEOVER_TIMEOUT,
 };
 use tidemark_log::Progress;
 use tokio::time::Instant;
@@ -98,6 +99,8 @@ pub(crate) struct Liveness<'a> {
     /// When the gatherer was last known to be alive.
     alive_at: Instant,
     last_heartbeat: Option<u32>,
+    /// A heartbeat that was read before these signs were, and when that first was.
+    pub seen_before: Option<(u32, Instant)>,
     pub false_takeovers: FalseTakeovers,
 }
 
@@ -151,6 +154,17 @@ impl Standing {
         let has_no_tide = at.term != at.header.term && at.header.tide > 1;
         let limit = if has_no_tide { limit / 2 } else { limit };
         at.silence.is_some_and(|(first, last)| last - first >= limit)
+    }
+
+    /// Whether this replica has found a takeover under way in a quorum, and cannot tell since when. It has
+    /// started, or been paused or cut off, since the last tide was cut.
+    pub fn is_late_to_takeover(self, at: &Progress) -> bool {
+        let is_unwatched = |last| at.watched_until.is_none_or(|it| last - it > MAX_PROBE_INTERVAL);
+        self.is_in_quorum
+            && self.role == Role::Replica
+            && !self.lacks_reads(at)
+            && at.is_partly_sealed
+            && at.silence.is_some_and(|(_, last)| is_unwatched(last))
     }
 
     /// The silence after `at`, once it has lasted so long that it is time to prepare a takeover.
@@ -238,7 +252,7 @@ impl Silence {
 impl<'a> Liveness<'a> {
     pub fn new(silence: &'a Silence) -> Self {
         let (alive_at, false_takeovers) = (silence.since, FalseTakeovers::default());
-        Self { silence, alive_at, last_heartbeat: None, false_takeovers }
+        Self { silence, alive_at, last_heartbeat: None, seen_before: None, false_takeovers }
     }
 
     /// Notes a heartbeat that was read `now`. It holds the gatherer's time since its last tide.
@@ -247,7 +261,8 @@ impl<'a> Liveness<'a> {
             // The first heartbeat read may be the last of a gatherer that died long ago.
             None => {
                 let sent_at = self.silence.last_stored() + Duration::from_millis(silent_ms.into());
-                now.min(sent_at.max(self.alive_at))
+                let known = self.seen_before.filter(|it| it.0 == silent_ms).map_or(now, |it| it.1);
+                known.min(sent_at).max(self.alive_at)
             }
             Some(last) if last != silent_ms => now,
             Some(_) => self.alive_at,
@@ -380,6 +395,37 @@ pub(super) mod tests {
             (liveness.alive_at - received).as_millis()
         };
         assert_eq!([500, 2_000, 5_000].map(alive_for), [1_000, 2_000, 4_000]);
+    }
+
+    #[test]
+    fn a_heartbeat_that_has_not_changed_counts_from_when_it_was_first_seen() {
+        let ((standing, at), second) = (in_quorum(Role::Replica, false, 3), Duration::from_secs(1));
+        let since = Instant::now();
+        let silence = Silence { at, since, standing, has_asked: false };
+        let alive_for = |silent_ms| {
+            let mut liveness = Liveness::new(&silence);
+            liveness.seen_before = Some((7_000, since + second));
+            liveness.on_heartbeat(silent_ms, since + 3 * second);
+            (liveness.alive_at - since).as_secs()
+        };
+        assert_eq!([7_000, 7_100].map(alive_for), [1, 3]);
+    }
+
+    #[test]
+    fn only_a_replica_that_finds_a_seal_after_a_break_is_late_to_a_takeover() {
+        let ((standing, at), now) = (in_quorum(Role::Replica, false, 3), Instant::now());
+        let probed = now + Duration::from_secs(3);
+        let is_late = |(is_partly_sealed, watched_until)| {
+            let (silence, at) = (Some((probed, probed)), at.clone());
+            standing.is_late_to_takeover(&Progress {
+                silence,
+                is_partly_sealed,
+                watched_until,
+                ..at
+            })
+        };
+        let cases = [(true, None), (true, Some(now)), (true, Some(probed)), (false, None)];
+        assert_eq!(cases.map(is_late), [true, true, false, false]);
     }
 
     #[test]

@@ -5,7 +5,8 @@
 //! - `wait` finds the slot after the last tide free for longer than the
 //!   [failure detector](crate::detector) allows, or finds an offer. Before it displaces a gatherer
 //!   that is alive, `rehearsal` checks that this process would do better.
-//! - In a quorum, `turn` lets one replica at a time go on.
+//! - In a quorum, `turn` lets one replica at a time go on, and `latecomer` saves one that has just come a
+//!   second wait.
 //! - `one_bucket` or `quorum` ends the old term and begins a new one, and explains why that is safe.
 //!   `moves` joins the two when the places have changed. `lost_tides` first looks for the cuts of
 //!   tides that the bucket has lost.
@@ -13,6 +14,7 @@
 //!
 //! Safety does not depend on the timeouts. A needless takeover only delays the tides.
 
+mod latecomer;
 mod lost_region;
 mod lost_tides;
 mod moves;

@@ -39,6 +39,8 @@ pub struct Progress {
     /// The send times of the first and the latest in an unbroken series of probes that found the
     /// next slot free. A standby's failure detector measures this.
     pub silence: Option<(Instant, Instant)>,
+    /// Whether some place of a quorum had shown a seal in that slot, by the latest of those probes.
+    pub is_partly_sealed: bool,
     /// The last tide's [offer](tidemark_bucket::format::Announcements::offer), until its term is sealed.
     pub offer: Option<Vec<LogId>>,
     /// The [distance](tidemark_bucket::format::Announcements::distance_ms) of the last tide's gatherer.
@@ -64,6 +66,7 @@ impl Progress {
             current_at: None,
             watched_until: None,
             silence: None,
+            is_partly_sealed: false,
             offer: None,
             distance: Duration::ZERO,
             link_delay: Duration::ZERO,
