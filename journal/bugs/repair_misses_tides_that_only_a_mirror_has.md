@@ -10,6 +10,6 @@
 
 **Not built.** `repair` could copy those tides back, and so keep their keyed writes. `places promote` keeps them today.
 
-**Test.** `repair_gives_up_the_lost_tides_that_only_the_mirrors_show` in `admin`. The script no longer begins again in this case.
+**Test.** `repair_gives_up_the_lost_tides_that_only_the_mirrors_show` in `admin`.
 
 **Cost.** Each round of a repair lists the mirrors' tides.

@@ -68,7 +68,7 @@ fn queries_equal_filtered_scans_in_random_runs() {
 #[test]
 fn dashboards_equal_filtered_scans_in_random_runs() {
     let total = Mutex::new(Tally::default());
-    check_each(0..30, |seed| {
+    check_each(0..40, |seed| {
         let report = Kind::Dashboards.run(seed, Level::INFO);
         *total.lock() += report.tally;
         report

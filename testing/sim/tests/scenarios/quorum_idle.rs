@@ -45,12 +45,12 @@ fn nearly_all_answers_are_fresh_while_a_bucket_is_silent() {
 
 #[test]
 fn no_answer_is_stale_while_a_bucket_is_silent() {
-    check_stale_answers(0..4, Latency::Cloud, Some(Sydney), 0);
+    check_stale_answers(0..6, Latency::Cloud, Some(Sydney), 0);
 }
 
-/// Still open. With each of these seeds, three of a replica's answers are stale.
+/// Still open. In some runs, a few of a replica's answers are stale.
 #[test]
 #[should_panic(expected = "are stale")]
 fn no_answer_is_ever_stale_while_a_bucket_is_silent() {
-    check_stale_answers(4..6, Latency::Cloud, Some(Sydney), 0);
+    check_stale_answers(6..120, Latency::Cloud, Some(Sydney), 0);
 }
