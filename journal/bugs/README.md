@@ -242,6 +242,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [last_replicas_share_a_mailbox](last_replicas_share_a_mailbox.md) | While LIST failed, the last few replicas overwrote each other's mailbox |
 | [last_segment_is_lost_with_its_carrier](last_segment_is_lost_with_its_carrier.md) | Open: a log's last segment is lost together with its carrier |
 | [late_answer_dates_a_key_early](late_answer_dates_a_key_early.md) | A late answer made a library date its next key early |
+| [late_answers_at_the_compactor_fill_the_bucket](late_answers_at_the_compactor_fill_the_bucket.md) | The bucket grew while some of the compactors' reads were late |
 | [late_claim_releases_the_winners_load](late_claim_releases_the_winners_load.md) | A late Claim on the board cancelled the winner's claim |
 | [late_pushes_double_the_puts](late_pushes_double_the_puts.md) | A fleet that was short of CPU sent twice the segments |
 | [late_second_load_doubles_counters](late_second_load_doubles_counters.md) | A late second `load` doubled counters |
@@ -249,6 +250,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [late_tides_make_readers_ask_more](late_tides_make_readers_ask_more.md) | Late tides tripled the reads of a quorum |
 | [late_write_is_refused_after_a_restart](late_write_is_refused_after_a_restart.md) | A late write that creates a row was refused by every replica |
 | [late_write_revives_a_row_after_a_checked_delete](late_write_revives_a_row_after_a_checked_delete.md) | A late write brought a row back after a checked delete |
+| [latecomer_waits_twice_for_a_dead_standby](latecomer_waits_twice_for_a_dead_standby.md) | A replica that came late to an abandoned takeover waited twice |
 | [limited_key_causes_takeovers](limited_key_causes_takeovers.md) | A store that limits the writes to a key caused needless takeovers |
 | [limited_token_finds_anothers_keys](limited_token_finds_anothers_keys.md) | A limited token could tell which keys another had used, and block its writes |
 | [live_query_behind_haproxy_never_finds_its_index](live_query_behind_haproxy_never_finds_its_index.md) | Behind HAProxy, a live query never found its index |
@@ -533,6 +535,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [slow_bucket_forks_the_history_at_a_takeover](slow_bucket_forks_the_history_at_a_takeover.md) | A takeover left out a bucket that answered in 2.3 s, and the history forked |
 | [slow_bucket_gets_healthy_ones_replaced](slow_bucket_gets_healthy_ones_replaced.md) | Beside a slow bucket, the compactor called two healthy ones rolled back |
 | [slow_bucket_is_left_out_early](slow_bucket_is_left_out_early.md) | A log was retired without two saved writes, which only a slow bucket had |
+| [slow_compactors_stop_freeing_space](slow_compactors_stop_freeing_space.md) | Slow compactors free no space for a minute or more |
 | [slow_credentials_never_start](slow_credentials_never_start.md) | A replica never started if its credentials took 5 s |
 | [slow_delete_lets_a_delayed_write_revive_the_row](slow_delete_lets_a_delayed_write_revive_the_row.md) | A late write brought a row back after a slow delete |
 | [slow_download_finds_no_copy](slow_download_finds_no_copy.md) | Open: a replica that holds all gives up its copy if the new snapshot comes slowly |

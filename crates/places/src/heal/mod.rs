@@ -151,8 +151,8 @@ impl Healer {
     /// The next file to copy, while so many `copies` of so many `bytes` are in flight.
     fn begin_copy(&self, copies: usize, bytes: u64) -> Option<File> {
         // The copies share the home's capacity, and this machine's link, with more urgent work.
-        let is_home_short = self.places.home().limits(Priority::Background)
-            || self.places.home().are_file_puts_slow();
+        let is_home_short =
+            self.places.home().is_throttled() || self.places.home().are_file_puts_slow();
         let mut state = self.state.lock();
         let max_copies = if state.has_copy_failed || is_home_short { 1 } else { MAX_COPIES };
         if state.root.is_none() || copies >= max_copies {
