@@ -43,6 +43,8 @@ On real processes, an earlier state of this work showed the slowest write of `pa
 - **Letting checks and searches for a proof wait for a turn in a shortage** saved nothing: 163% against 164%. That build refused 371 writes during real stalls, for which this wait is one suspect. Each runs one at a time in any case.
 - **One GET for later slots while tides are not steady.** No later tide is sure to come, so each waited for its own proof, and strong reads took 2.5 s.
 - **Trusting any 404 of one place for the timing.** A place that lacked old tides made a backlog seem new, and a replica that returned read it at the pace at which it was written.
+- **Doubting such a place for only 32 tides.** A backlog is longer, and each false 404 slowed the reader again. The doubt now lasts until two places lack a tide.
+  `a_replica_returns_in_time_while_every_place_loses_objects` then failed with none of 18 seeds, where it had failed with two.
 
 ## Where a takeover's seconds go
 

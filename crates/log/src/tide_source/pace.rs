@@ -76,6 +76,9 @@ pub(super) struct Pace {
     asks_all_up_to: TideNo,
     /// One place's 404 may be false for the tides up to this one.
     doubts_up_to: TideNo,
+    /// Whether the nearest place has lacked a tide since two places last did. A reader that is behind then
+    /// believes no single 404, since each false one slows it to the pace at which the tides were written.
+    has_met_hole: bool,
     next_confirming: Instant,
     /// The spare probes have been earned since this time.
     spares_since: Instant,
@@ -94,6 +97,7 @@ impl Pace {
             in_a_row: 0..0,
             asks_all_up_to: 0,
             doubts_up_to: 0,
+            has_met_hole: false,
             next_confirming: now,
             spares_since: now,
         }
@@ -126,7 +130,7 @@ impl Pace {
 
     /// Notes that two places lack some tide.
     pub fn on_end_seen(&mut self) {
-        self.has_seen_end = true;
+        (self.has_seen_end, self.has_met_hole) = (true, false);
     }
 
     /// The same for a fetch of `tide`.
@@ -144,12 +148,13 @@ impl Pace {
 
     /// Notes that the nearest place lacks `tide`, which another has.
     pub fn on_found_elsewhere(&mut self, tide: TideNo) {
+        self.has_met_hole = true;
         self.doubts_up_to = self.doubts_up_to.max(tide + TIDES_BEYOND_PAIR);
     }
 
     /// Whether one place's 404 for `tide` may well be false.
     pub fn doubts(&self, tide: TideNo) -> bool {
-        tide <= self.doubts_up_to
+        self.has_met_hole || tide <= self.doubts_up_to
     }
 
     /// Whether the last tide has said that more will follow, which will acknowledge it.
@@ -255,6 +260,15 @@ mod tests {
         assert_eq!([pace.reach(100, false, now), pace.reach(106, true, now)], [Pair, Pair]);
         let (mut unsteady, now) = in_step(false);
         assert!((100..106).all(|tide| unsteady.reach(tide, false, now) != Nearest));
+    }
+
+    #[test]
+    fn a_place_that_has_lacked_a_tide_is_doubted_until_the_end_is_seen() {
+        let (mut pace, _) = in_step(true);
+        pace.on_found_elsewhere(100);
+        assert!(pace.doubts(500));
+        pace.on_miss(500);
+        assert!(!pace.doubts(501));
     }
 
     #[test]
