@@ -17,11 +17,11 @@ The gatherer's conclusion that the store was [slow for all](slow-stores.md) stay
 - A repeat is *blind* unless a later request has overtaken its original. A store that has stopped gets two of those, and then two a second. So an outage uses up no tokens, and they pay for the lost requests afterwards.
 - The spare tokens limit a race's bytes, and a slow race halves them. That was the allowance.
 - To leave a place is free once it is silent, or once another has answered 300 ms after it last did.
-- In a shortage a check takes tokens or waits for its turn. It does so before it asks, so the wait makes no place late or down.
 
 [The signal](../crates/bucket/src/client/shortage.rs) is lasting 503s, a growing queue, late answers, or a flag in the last tide.
 An answer is late after the median, a handshake and 300 ms, and one in twenty must be late for a second. A replica reports its own place, and never the tide's flag.
 While no report says otherwise, the gatherer's own late answers prolong the flag. A new term inherits it.
+It ends at once when the gatherer and three quarters of the reports are in time.
 
 ## Results
 
@@ -46,8 +46,27 @@ The lag then stayed above twice the usual for up to 7 s after the stalls, since 
 | One bucket, 18 replicas, 300 a second | 536 / 665, 6.25 | 590 / 746, 5.47 | **529 / 650, 6.30** |
 | The same on `harsh` | 584 / 709, 6.24 | 654 / 794, 5.41 | **583 / 699, 6.35** |
 
+## On real processes
+
+A quorum of 120 replicas ran on 32 cores, and each store ran half of the time for 20 s. Each figure is one run.
+**The budget's first build refused writes,** which virtual time had not shown. [The bug's page](bugs/stalling_stores_make_far_replicas_not_ready.md) has the cause.
+
+| Build | Refused writes | Pulls over 3 s apart | The slowest write, s | PUTs are as usual again after, s |
+|---|---|---|---|---|
+| `3a2dad47` | 0, 0, 23 | | 4.7, 4.5, 4.5 | |
+| `ee81f4d7`, whose proofs and checks wait for a turn | 371, at 19 replicas | | 4.8 | |
+| `21f23635`, without that wait | 4 | 1 | 4.5 | 9 |
+| That, with the prompt end of the flag, and the wait put back | 121 | 7 | 4.6 | 6 |
+| With the prompt end, and readers of tides that ignore the flag | 29 | 2 | 4.4 | 7 |
+| **With the prompt end, and tides that stand in for a pull** | **0, 0** | 3, 9 | 4.4, 4.8 | 6, 6 |
+
+With 300 replicas `ee81f4d7` refused 1,604 writes in the first 7 s, and GETs rose from 29,000 to 52,000 a second for 2 s. That run was not repeated.
+With 120, GETs still rise from 23,000 to 45,000 in the first seconds. Afterwards they stay at 20,000 for the remaining 30 s, which was not traced. The typical write takes 0.6 s, and not 0.4, until about 20 s after the stalls.
+So the aim of being back to normal in 3 s is missed. An answer counts as late for that long, and two halvings of the gap follow.
+
 ## What failed
 
+- **Letting a quorum's checks wait for a turn in a shortage** saved no read, and delayed the pulls.
 - **Deleting the erratic store** cost a healthy fleet 40 to 85 ms. It stays, and needs room in the budget.
 - **Moving for free only from a silent place.** A silence takes over a second to show, and the third place has earned few tokens. With `region cut site us-east` the slowest write took 2.4 s, where it had taken 1.3. With the comparison of the last answers it takes 1.3 again.
 - **Letting any shortage hold back all that 503s did.** With one slow place, strong reads took 7 s, since their drains no longer asked the owners. Drains and joins now give way only to 503s. So do listings and scrubs, which a bad link would postpone for ever.
