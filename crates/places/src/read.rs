@@ -209,7 +209,7 @@ impl Places {
                     || has_failed.load(Relaxed)
                     || mirror.health.lock().silence.is_silent()
             };
-            while !is_free() && !self.home().try_repeat(Priority::ColdRead) {
+            while !is_free() && !self.home().try_repeat_of(Priority::ColdRead, sent) {
                 sleep(REPEAT_POLL_INTERVAL).await;
             }
             far(reason).await
@@ -226,7 +226,10 @@ impl Places {
             result = &mut far => match result {
                 Err(error @ Error::Unreachable(_)) => judge(near.await).or(Err(error)),
                 result => {
-                    timely.inspect(|&sent| mirror.record_read(sent, Some(&late())));
+                    match timely {
+                        Some(sent) => mirror.record_read(sent, Some(&late())),
+                        None => self.home().note_repeat_won(),
+                    }
                     result
                 }
             },
