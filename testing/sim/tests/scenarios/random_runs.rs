@@ -208,20 +208,13 @@ fn a_quorum_keeps_its_history() {
 #[test]
 fn a_quorum_survives_many_takeovers_while_a_place_forgets_or_is_missed() {
     let total = Mutex::new(Tally::default());
-    check_each((0..9).chain(10..20), |seed| {
+    check_each(0..20, |seed| {
         let report = Kind::QuorumTakeovers.run(seed, Level::INFO);
         *total.lock() += report.tally;
         report
     });
     let total @ Tally { saved, terms, .. } = total.into_inner();
     assert!(saved > 500 && terms > 50, "{total:?}");
-}
-
-/// Still open. Both compactors die just as the links heal, and no replica gathers in time.
-#[test]
-#[should_panic(expected = "does not show write")]
-fn a_quorum_converges_in_time_after_many_takeovers() {
-    check_each([9], |seed| Kind::QuorumTakeovers.run(seed, Level::INFO));
 }
 
 #[test]
