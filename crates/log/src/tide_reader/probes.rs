@@ -42,7 +42,11 @@ impl TideReader {
         let is_quiet = !send_timing.steady && since_ms >= 2 * u64::from(send_timing.gap_ms);
         // It need not be verified: a reader that has dropped its estimate needs the 404 most.
         let was_current = self.freshness.current_at().is_some();
-        let may_probe = was_current && self.next_probe_ahead.is_some_and(|at| at <= now);
+        // A reader of a quorum can get in step by the 404s of one place, which verify nothing. It might then
+        // never see two places lack a tide.
+        let awaits_first_miss = self.loss_watch.is_none() && send_timing.steady;
+        let may_probe =
+            (was_current || awaits_first_miss) && self.next_probe_ahead.is_some_and(|at| at <= now);
         if may_probe && !stays_fresh && !is_quiet {
             self.next_probe_ahead = Some(now + MIN_PROBE_AHEAD_INTERVAL);
             self.cursor.tail.probe_ahead();
