@@ -1894,3 +1894,12 @@ A client now [sends no write before a replica has told it the time](bugs/fast_cl
 | `a_snapshot_is_made_within_16_s…` | It was expected to fail, and passes 60 of 60 seeds. | Stricter |
 
 A second reader went through the tests of this section and the one before. Two weaker tests were restored, and the row on `queueing.rs` is theirs.
+
+These came later, and had no second reader.
+
+| Test | What differs | Strictness |
+|---|---|---|
+| Three scripts in `overload` | They give `--threads=1`, which was the default. With more threads, one no longer showed its bug and two needed several tries. The causes are not fixed. | The same setting as before |
+| `…never_causes_a_takeover`, `no_answer_is_ever_stale…` | These expected failures search many seeds, since their one seed stopped failing. Those seeds are back in the ordinary tests. | Stricter |
+| `a_quorum_converges_in_time_after_many_takeovers` | It was an expected failure with one seed, which now passes and is back in the ordinary test. The bug may remain. | Stricter, but that bug has no test |
+| `dashboards_equal_filtered_scans_in_random_runs` | It has 40 seeds for 30. The 30 broke no promise, but summed 1,867 rows where the test wants 2,000 as proof that it checks something. | More runs, for the same floor |

@@ -574,6 +574,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [stale_answer_despite_healthy_replica](stale_answer_despite_healthy_replica.md) | A client gave a stale answer although another of its replicas was healthy |
 | [stale_answer_sends_a_tide_to_a_removed_mirror](stale_answer_sends_a_tide_to_a_removed_mirror.md) | A gatherer that resumed sent a tide to a removed mirror |
 | [stale_scan_is_not_marked](stale_scan_is_not_marked.md) | `scan --all` and `get --pages` printed stale rows with no mark |
+| [stalling_stores_make_far_replicas_not_ready](stalling_stores_make_far_replicas_not_ready.md) | Replicas refused writes as `not_ready` while a quorum's stores kept stalling |
 | [stand_in_keeps_a_far_compactor_out](stand_in_keeps_a_far_compactor_out.md) | A replica that stood in kept a far compactor out, so nothing was swept |
 | [stand_in_starves_the_claim](stand_in_starves_the_claim.md) | A compactor never got its epoch back from a busy replica |
 | [stand_in_stops_at_lost_tide](stand_in_stops_at_lost_tide.md) | With no compactor, one lost tide stopped the folding for good |

@@ -41,8 +41,9 @@ rig = Rig("none", limit=170)
 rig.init()
 rig.compactor("compactor")
 tokens = token_flag(rig)
+# With spare cores, further threads can hide the bug.
 watched = rig.replica(
-    "watched", "us-east", tokens, "--hold=all", "--index=t.by_status=status,at"
+    "watched", "us-east", tokens, "--threads=1", "--hold=all", "--index=t.by_status=status,at"
 ).ready(60)
 other = rig.replica("other", "us-east", tokens).ready(60)
 bolt = Customer(other, "bolt")

@@ -36,9 +36,9 @@ TABLES = 300_000
 rig = Rig("none", limit=170)
 rig.init()
 rig.compactor("compactor")
-replica = rig.replica("replica", "us-east", token_flag(rig), f"--hold={VARIANT or 'auto'}").ready(
-    60
-)
+# With spare cores, further threads can hide the bug.
+flags = token_flag(rig), f"--hold={VARIANT or 'auto'}", "--threads=1"
+replica = rig.replica("replica", "us-east", *flags).ready(60)
 acme, bolt = Customer(replica, "acme"), Customer(replica, "bolt")
 
 

@@ -37,7 +37,8 @@ import_rows(
     rig, ({"table": "t", "key": str(n), **it} for n, it in zip(SIZES, fields, strict=False))
 )
 start_gatherer(rig)
-replica = rig.replica("a").ready(60)
+# With spare cores, further threads can hide the bug.
+replica = rig.replica("a", "us-east", "--threads=1").ready(60)
 premise(
     until(lambda: replica.write(op("incr", "small", "n", by=1))[0] == 200, 20), "a write is saved"
 )
