@@ -715,3 +715,92 @@ The command is `scripts/scenarios NAME --seconds 20`. The target is a visible p9
 
 The load fell behind in all runs of 300 except `jobs`. In `overload` †, six replicas that can serve 18,000 requests a second get three times that.
 In two runs they served **75 and 82%** as many, mostly writes (target 90%). The visible p99 was **4,850 and 3,588** (target 2,000).
+
+## The scale page of `3a2dad47`
+
+300 replicas carry [the peak](../docs/performance.md), but **no layout meets its target for visible time, and a quorum in which all 300 write collapsed.**
+Times are in milliseconds, and bold figures miss their target. Dollars are for a million writes.
+
+### The peak
+
+Every replica was a real process, on 24 virtual machines of 8 AMD EPYC cores. The stores ran on other machines, and added the distances. The database had 400 million rows, and the build had no link-time optimisation.
+Each layout ran three times for 20 s, after a warm-up. [The journal](where-the-time-goes.md#the-setting) has the command, and says where the time goes.
+
+**The slowest machine sets the visible time,** and other users of the hosts took 30 to 60% of single machines. So these p99s are far above [those of a quiet machine](../docs/performance.md#the-peaks-load).
+
+|  | Half of the replicas, p50 | Visible, p50 | Visible, p99 | Target | Dollars | Target | Failed attempts |
+|---|---|---|---|--:|---|--:|---|
+| A quorum, [12 writers](../docs/clients.md#few-writers), `express` | 350, 307, 332 | 469, 367, 496 | **836**, **569**, **934** | 320 | 0.21, 0.16, 0.26 | 0.30 | 0, 0, 0 |
+| The same on `cloud` | 418, 496, 492 | 836, 643, 1090 | **6291**, **1081**, **1720** | 460 | **1.11**, **1.01**, **0.91** | 0.90 | **25563**, 0, 0 |
+| A quorum, all write, `cloud` | 47710, 12321, 55575 | 52167, 14090, 55575 | **69206**, **26477**, **66847** | 550 | **2.14**, **2.57**, **2.79** | 1.50 | **2237575**, **1035958**, **326365** |
+| One bucket, all write, `cloud` | 424, 410, 459 | 954, 582, 664 | **2540**, **967**, **1044** | 520 | 1.07, 1.07, 1.08 | 1.10 | 0, 0, 0 |
+| A pool of 18 in a quorum, `express` | 322, 241, 241 | 375, 279, 272 | **537**, **453**, **403** | 280 | 0.11, 0.11, 0.11 | 0.20 | 0, 0, 0 |
+| The same on `cloud` | 340, 313, 391 | 432, 369, 485 | **1147‡**, **623**, **7438** | 380 | 0.51, 0.51, 0.36 | 0.80 | **10901**, **5665**, **89795** |
+
+‡ is "not a result", since the load was late. No checked answer was wrong.
+
+**When all replicas of a quorum wrote, one gatherer replaced another, and few tides were stored.** In two runs, saved writes had still not shown 30 s after the load, which the benchmark counts as lost. Those stores are gone, so the writes could not be looked for.
+A store's machine was slow in each of those runs. Smaller fleets on slow stores [collapsed in the same way](slow-stores.md), and there such writes were only late.
+In the simulator the gatherer now keeps its place, and the fleet sends fewer requests. That has not been tried with 300 replicas, so give a large quorum few writers.
+
+### Losing a region
+
+This is the quorum with 12 writers on `cloud`, and `--seconds 55 --fault kill:site:us-east@4s+17s`. No write was lost. It is one run, from before [returning replicas sent fewer requests](losing-a-region.md).
+
+| | Measured | Target |
+|---|---|---|
+| While US-East is away, writes show within | **5.8 s** | 3 s; [6 s is promised](../docs/quorum.md) |
+| Saved meanwhile in London; in Sydney, p99 | 1,278; 1,425 | |
+| It returns after 17 s, and is current in | **13.1 s** | 10 s |
+| The fleet is back to normal in | **28 s**, and writes take up to **17.7 s** to show | The return is unnoticed |
+| Failed attempts at healthy replicas | **45,767** | None |
+
+### Other traffic at full size
+
+These [scenarios](../docs/benchmark.md) had 300 replicas and one bucket on `cloud`, in one run each, on a build from early in this version. The target is a visible p99 of 1,000 and no failure.
+
+| | `return` | `cold-start` | `cache` | `jobs` | `social` | `results` |
+|---|--:|--:|--:|--:|--:|--:|
+| Visible, p99 | 954 | **1,278** | **2,056** | **8,520** | **25,035** | **47,186** |
+| Failed attempts | None | None | None | **55,115** | **962,646** | **2.5 million** |
+
+In the last three, half or more of the reads were cold. That [also overloaded the benchmark's stores](where-the-time-goes.md#other-traffic).
+
+### 1,000 replicas
+
+**This section and those below are from earlier builds.** A quorum of 1,000 on `cloud` carried 100,000 writes and 200,000 reads a second, on 200 million rows, with about 25 replicas on each machine.
+The network had the real distances. [The method](../docs/benchmark-machines.md#with-a-quorum-or-1000-replicas) has the commands. A quorum then sent fewer PUTs, so it costs more today.
+
+| Writers | Writes a second | Visible p50 / p99 | Dollars | Failed requests | Target |
+|--:|--:|---|--:|---|---|
+| All | 100,000 | 942 / **1,622** | 1.07 | None | 700 ms |
+| 39 | 100,000 | 582 / **913** | 0.47 | 3,415 in the warm-up, all saved later | 600 ms, $0.50 |
+| 78 | 300,000, with 60,000 reads | 29,884 / **40,632** | **0.64** | **42% of writes.** The machines were full. | 1,000 ms, $0.30 |
+
+No write was lost, and no checked answer was wrong. The slowest machines were left out of the first two runs.
+Of [three earlier runs](thousand-replicas.md#every-run) at that rate, two had a full machine and a p99 of 7 and 12 s. The third overloaded its store, and collapsed.
+**That fleet [did not ride out the loss of a region](thousand-replicas.md#losing-a-region):** many writes were refused until US-East returned.
+
+![Visible time and dollars, against replicas and against writes a second](../docs/images/scale.svg)
+
+`scripts/plot-scale` draws this from [those builds' runs](../docs/images/scale.csv).
+
+### An hour with faults
+
+**This was not the peak.** It had 18 replicas, 1,800 writes a second and 10 million rows, with a quorum on one busy machine. The load's own delays can have added up to 187 ms, so the times show only the trend.
+Replicas were paused and wiped, the gatherer was killed and paused, Sydney was cut off, and US-East was down for ten minutes.
+
+| | Minutes 10 to 15 | Minutes 55 to 60 |
+|---|--:|--:|
+| Visible p99 of the median second, ms | 641 | 555 |
+| Objects in the three buckets | 23,100 | 23,500 |
+| The median replica's resident MiB, with `--memory 128MiB` | **132** | **145** |
+
+No write was lost, none of 1.2 million checked answers was wrong, and one request to a healthy replica failed. The slowest write showed after **6.6 s**, when US-East was killed.
+**Memory rose past `--memory`,** which limits only the caches. The largest replica reached 182 MiB, so leave half as much again.
+
+### Many rows
+
+With 1 billion rows, six replicas were ready within 2.4 s, and took at most 111 MiB. After 20 s, cold reads in Sydney took one round trip, with a p99 of 285 ms ([one run](full-size.md#a-billion-rows)).
+**2 billion rows have not been run.** A cold read is one round trip while a replica's memory holds the index of every file.
+A database of over 24 GiB gets [larger blocks](billions-of-rows.md), so by arithmetic the default `--memory` is enough for about 3 billion of the benchmark's rows.
