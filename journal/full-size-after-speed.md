@@ -92,7 +92,7 @@ The shares of time are the kernel's counters over the measured 25 s, as on that 
 
 **The machines mostly wait,** for a store or for the next segment or tide. Two thirds or more of a typical write's time pass before the first other replica shows it.
 
-**Why the last were last.** For the typical write it is mostly distance, since Sydney is usually last. For the slowest 1% it is often a slow machine, as with all writing, where one machine was last for 95% of them.
+**Why the last were last.** With 300 replicas, it is mostly distance for the typical write, since Sydney is usually last. For the slowest 1% it is often a slow machine, as with all writing, where one machine was last for 95% of them.
 With 12 writers it was not the host: the machine that was last most often lost only 4%. It ran a writer, and saves in US-East were slow in that run. In a pool, the gatherer's host took a quarter to a third in every run.
 
 ### What stands in the way
