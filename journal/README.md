@@ -79,6 +79,7 @@ The code, its tests and its reviews are all the work of language models. An *ind
 | [racing](racing.md) | Several PUTs and polls for each tide, upload windows, and signing with a kept key. |
 | [write-path](write-path.md) | From a write to its tide: a budget that buys bursts of GETs, racing segments and shorter gaps. |
 | [reading-tides](reading-tides.md) | From a stored tide to the last reader: the right margin, and bursts of requests. |
+| [full-size-after-speed](full-size-after-speed.md) | The main job and three faults at full size, against `3a2dad47`, and where the time goes. |
 | [first-reader](first-reader.md) | The stages of a write in each layout, a biased estimate of when to probe, and the time from a tick to its PUTs. |
 | [large-fleet](large-fleet.md) | 90 replicas with few writers: rare misses set the p99, what each request buys, and a fast path for reads. |
 | [few-writers](few-writers.md) | Writes at a few replicas, a gap that follows the rate, and rare probes of idle logs. |

@@ -467,6 +467,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [resync_raises_a_waiting_write](resync_raises_a_waiting_write.md) | A write that waited through a resync beat later writes |
 | [resync_refuses_waiting_write](resync_refuses_waiting_write.md) | After a lost tide, a healthy replica refused a write that was waiting |
 | [retried_delete_shuts_out_writes_with_if_exists](retried_delete_shuts_out_writes_with_if_exists.md) | No write with `if_exists` was saved while a checked delete was retried |
+| [returning_replica_is_not_ready_while_places_lose_objects](returning_replica_is_not_ready_while_places_lose_objects.md) | A replica that restarts is not ready in time while every bucket loses objects |
 | [returning_replica_saves_into_an_emptied_place](returning_replica_saves_into_an_emptied_place.md) | A replica whose log had ended saved writes into an emptied place, and they were lost |
 | [returning_replica_stays_in_the_old_list](returning_replica_stays_in_the_old_list.md) | A replica that had missed a replacement never took writes again |
 | [returning_replica_takes_old_tides_for_new](returning_replica_takes_old_tides_for_new.md) | A returning replica took old tides for new |

@@ -56,7 +56,7 @@ async fn index_ready(world: &World) -> Result<(), Violation> {
 #[test]
 fn queries_equal_filtered_scans_in_random_runs() {
     let total = Mutex::new(Tally::default());
-    check_each(0..60, |seed| {
+    check_each(0..80, |seed| {
         let report = Kind::Indexes.run(seed, Level::INFO);
         *total.lock() += report.tally;
         report

@@ -168,9 +168,9 @@ fn a_reader_goes_around_its_own_place_and_comes_back() {
     }
 }
 
-/// Still open.
+/// Still open. In about one run of 50, the reader is slower than before even 15 s later.
 #[test]
-#[should_panic(expected = "bytes nearby")]
+#[should_panic(expected = "still slower")]
 fn a_reader_is_back_five_seconds_after_the_503s_of_its_own_place() {
     crate::check_each(0..300, |seed| go_around(1, seed, 5..15));
 }

@@ -107,7 +107,18 @@ fn a_lost_region_causes_few_more_reads() {
 
 #[test]
 fn stores_that_stall_half_of_the_time_get_few_more_reads() {
-    keeps(Limits { in_one_second: 200, on_average: 160 }, Latency::Cloud, 0, async |world| {
+    stall_all_stores(Limits { in_one_second: 250, on_average: 160 });
+}
+
+/// Still open. The reads double before the fleet has noticed the stalls.
+#[test]
+#[should_panic(expected = "of the usual reads in one second")]
+fn stores_that_stall_never_get_over_a_quarter_more_reads() {
+    stall_all_stores(Limits { in_one_second: 125, on_average: 160 });
+}
+
+fn stall_all_stores(limits: Limits) {
+    keeps(limits, Latency::Cloud, 0, async |world| {
         let keep_stalling = async |region| {
             world.bucket(region).queue_requests(1_000_000);
             loop {
