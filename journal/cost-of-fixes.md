@@ -431,3 +431,48 @@ With the generator's own twelve threads, `3a2dad47` and `8e67f48d` ran in turn, 
 | Visible p99, ms | 449, 440, 465, 461 | 434, 442, 453, 442 |
 | Cores of the replicas | 10.8 to 11.6 | 11.0 to 11.3 |
 | Dollars for a million writes | 0.54 to 0.56 | 0.55 to 0.59 |
+
+## The work on speed, up to `b3172930`
+
+This compares `3a2dad47` with `b3172930`, in turn, three times each, on 32 virtual AMD EPYC cores. Both were built with `--release` and had default threads, and the later commit's benchmark drove both.
+**A pool's replicas take 14 to 22% more CPU, and its visible p99 is only 4 to 10 ms shorter.**
+
+```sh
+tidemark-lab bench --binary TIDEMARK --quorum --latency cloud --rows 4000000 --sorted --rate 30000 \
+    --warm-up 15s --seconds 20 --hold hot --memory 256MiB --disk 64MiB --read-back-one-in 200 --allow-failures
+```
+
+Each turn ran that with `--replicas 18 --reads 60000`, and then with `--replicas 90 --writers 12 --reads 18000`. No process was pinned to cores.
+Every run is listed, in order. **All twelve count as results,** since the load kept up. None had a failed request, a takeover, a wrong answer or a lost write.
+Times are in ms. The wait for the host is summed over the cores, and covers both runs of a turn, which took 130 to 134 s.
+
+### A pool of 18
+
+| Commit | Visible p50 / p99 / worst | Saved p99: us-east / London / Sydney | Warm / cold read p99 | $ a million | PUTs / GETs a second | Cores: replicas / machine | Waited for the host, s |
+|---|---|---|---|--:|---|---|--:|
+| Before | 338 / 430 / 521 | 250 / 244 / 336 | 7.3 / 94 | 0.586 | 2,395 / 10,898 | 10.3 / 17.9 | 73 |
+| After | 332 / 426 / 568 | 246 / 246 / 338 | 6.2 / 93 | 0.579 | 2,369 / 10,833 | 12.2 / 20.8 | 38 |
+| Before | 338 / 428 / 518 | 244 / 247 / 338 | 5.0 / 94 | 0.592 | 2,416 / 11,062 | 9.8 / 16.8 | 66 |
+| After | 330 / 422 / 543 | 247 / 247 / 334 | 5.7 / 94 | 0.593 | 2,414 / 11,176 | 12.0 / 20.2 | 62 |
+| Before | 338 / 432 / 553 | 248 / 249 / 334 | 5.0 / 93 | 0.583 | 2,429 / 11,072 | 9.7 / 16.9 | 22 |
+| After | 330 / 422 / 573 | 245 / 242 / 338 | 4.8 / 93 | 0.596 | 2,429 / 11,216 | 11.1 / 18.6 | 1 |
+
+The visible p99 is below the earlier range, and still misses its target of 380. The slowest write is 20 to 47 ms later in each pair. Saves, reads and the price are about the same.
+A replica takes 0.62 to 0.68 cores, against 0.54 to 0.57. [Serving threads](serving-threads.md#measurements) probably cause that, but they were not measured alone here.
+The benchmark's own process took 5 to 16% more CPU in the same runs, so some of the rise may be the machine's.
+
+### 90 replicas, of which 12 write
+
+| Commit | Visible p50 / p99 / worst | Saved p99: us-east / London / Sydney | Warm / cold read p99 | $ a million | PUTs / GETs a second | Cores: replicas / machine | Waited for the host, s |
+|---|---|---|---|--:|---|---|--:|
+| Before | 391 / 639 / 963 | 274 / 276 / 393 | 19.2 / 101 | 0.598 | 1,803 / 19,693 | 14.3 / 23.2 | 73 |
+| After | 348 / 444 / 613 | 217 / 214 / 340 | 4.7 / 92 | 0.706 | 2,229 / 21,509 | 14.5 / 21.9 | 38 |
+| Before | 360 / 487 / 678 | 226 / 236 / 365 | 8.4 / 93 | 0.668 | 2,090 / 20,880 | 13.9 / 22.6 | 66 |
+| After | 350 / 446 / 605 | 221 / 222 / 332 | 6.6 / 93 | 0.701 | 2,196 / 21,308 | 14.2 / 22.4 | 62 |
+| Before | 360 / 457 / 648 | 215 / 215 / 346 | 5.2 / 92 | 0.695 | 2,218 / 21,462 | 14.0 / 21.1 | 22 |
+| After | 344 / 438 / 616 | 216 / 215 / 326 | 4.3 / 91 | 0.704 | 2,232 / 21,517 | 13.5 / 20.6 | 1 |
+
+The visible p99 is shorter in each pair, but **the earlier commit also waited longer for the host in each.** Its two slowest runs probably show that, so the gain is nearer the last pair's 19 ms than the first's 195.
+The replicas' CPU is within 4% in each pair, so the 5 to 7% more that [light replicas took](serving-threads.md#measurements) does not show in the fleet's total.
+
+**Not measured:** `express`, one bucket, faults, and the CPU of a replica that only reads.

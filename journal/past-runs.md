@@ -804,3 +804,49 @@ No write was lost, none of 1.2 million checked answers was wrong, and one reques
 With 1 billion rows, six replicas were ready within 2.4 s, and took at most 111 MiB. After 20 s, cold reads in Sydney took one round trip, with a p99 of 285 ms ([one run](full-size.md#a-billion-rows)).
 **2 billion rows have not been run.** A cold read is one round trip while a replica's memory holds the index of every file.
 A database of over 24 GiB gets [larger blocks](billions-of-rows.md), so by arithmetic the default `--memory` is enough for about 3 billion of the benchmark's rows.
+
+## The performance page of `b3172930`
+
+The page gave these figures, which are of builds before that commit. † marks a build without link-time optimisation, and bold figures miss their target.
+
+### The peak's load on 20 million rows
+
+```sh
+cargo build --release --workspace
+scripts/place-on-cores 12 20 target/release/tidemark-lab bench --quorum --latency cloud --replicas 18 \
+    --rows 20000000 --sorted --rate 30000 --reads 60000 --warm-up 15s --seconds 15 \
+    --hold hot --memory 256MiB --disk 64MiB --read-back-one-in 200 --allow-failures
+```
+
+That is the whole load on 20 million rows, in a quorum. A *pool* of 18 replicas serves all clients. The other fleet has `--replicas 90 --writers 12`, and its targets are those for 300.
+`cloud` imitates S3, and `express` S3 Express One Zone. Each ran three times, on [a slightly earlier build](where-the-time-goes.md#on-one-quiet-machine). No request failed, no write was lost, and no checked answer was wrong.
+
+| † | Pool, `express` | Pool, `cloud` | 90 replicas, `express` | 90 replicas, `cloud` |
+|---|---|---|---|---|
+| Visible, p50 | 236 to 243 | 328 to 334 | 274 to 293 | 371 to 406 |
+| Visible, p99 | **350, 315, 326** | **522, 420, 432** | **528, 391, 602**‡ | **721, 557, 696**‡ |
+| Its target | 280 | 380 | 320 | 460 |
+| Saved in US-East, p99; target 180 | 168 to 169 | **244 to 250** | 179 to **215** | **252 to 414** |
+| In London; target 180 | 169 to 170 | **245 to 250** | **295 to 401** | **256 to 432** |
+| In Sydney; target 310 | 281 to 283 | **332 to 336** | **408 to 627** | **379 to 799** |
+| Warm read, p99; target 5 | 4.8 to **5.3** | **5.2 to 5.6** | **10 to 30** | **10 to 48** |
+| Dollars for a million writes | 0.14 to 0.15 | 0.62 | 0.11 to 0.13 | 0.57 to 0.64 |
+| Their target | 0.20 | 0.80 | 0.30 | 0.90 |
+| Cores of all replicas | 9.0 to 9.4 | 9.3 to 9.8 | 17.4 to 17.7 | 17.8 to 17.9 |
+
+‡ The benchmark marked this run as "not a result", because its own load was late. The 90 replicas nearly fill the machine.
+
+With `--rows 4000000`, the pool has a visible p99 of [**432, 428 and 436**](large-fleet.md#an-equal-shortage-and-the-pool) on `cloud`.
+
+### A fleet with CPU to spare
+
+That command with `--replicas 90 --writers 12 --rows 4000000 --reads 18000 --warm-up 14s --seconds 32` gives each replica its share of the peak's reads, and leaves a third of the machine idle.
+These are [three runs](large-fleet.md) on `cloud`. No request failed, no write was lost, and no checked answer was wrong.
+
+| † | Measured | Target |
+|---|---|---|
+| Visible, p50 | 356 | |
+| Visible, p99 | 448, 452, 454 | 460, for 300 replicas |
+| Saved in US-East, London and Sydney, p99 | **216, 215, 327** at most | 180, 180, 310 |
+| Dollars for a million writes | 0.70 to 0.71 | 0.90 |
+| Cores of a replica that only reads | **0.105 to 0.109** | 0.045 |
