@@ -182,7 +182,7 @@ The release [also collapsed](#what-went-wrong) on such stores, and `79223a66` he
 
 ### On one quiet machine
 
-The same two builds ran in turn on 32 cores whose host took under 1%, with [the peak's load](../docs/performance.md#the-peaks-load), which has the new build's figures. No request failed, and nothing was wrong or lost.
+The same two builds ran in turn on 32 cores whose host took under 1%, with [the peak's load](../docs/performance.md#the-peaks-load). The new build's figures are among [the past runs](past-runs.md#the-performance-page-of-b3172930). No request failed, and nothing was wrong or lost.
 
 | A quorum | The release's p50 | Its p99 | The new p99 | The release's saved p99, the middle of three | Its dollars |
 |---|---|---|---|---|--:|
