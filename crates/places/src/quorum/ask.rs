@@ -113,7 +113,7 @@ impl Quorum {
 
     /// As [`Self::ask_until`], but asks only the places in `first`, or the nearest that make two.
     /// The rest are a hedge, for when those fail, or give answers that do not `suffice`. They are also
-    /// asked when those are late, as far as the [budget](super::repeats) allows.
+    /// asked when those are late, as far as the budget in `repeats` allows.
     pub async fn ask_first<T, F>(
         &self,
         kind: Kind,
