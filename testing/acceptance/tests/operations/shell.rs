@@ -81,7 +81,9 @@ async fn the_exit_status_tells_refused_from_unknown() -> Result<()> {
     fails("incr shipments S1 scans many", 2, "invalid value").await?;
     fails(r#"set shipments S1 note {"$serde_json::private::RawValue":1}"#, 1, "").await?;
     cluster.pause(REPLICA)?;
-    fails("incr shipments S1 scans --timeout 1s", 3, "may still appear").await?;
+    fails("incr shipments S1 scans --timeout 1s", 1, "will never appear").await?;
+    fails("incr shipments S1 scans --timeout 1s --idempotency-key k", 3, "may still appear")
+        .await?;
     cluster.kill(REPLICA).await?;
     fails("incr shipments S1 scans --retry-for 0s", 1, "will never appear").await?;
     let resend =
